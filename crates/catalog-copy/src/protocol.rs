@@ -66,6 +66,8 @@ pub enum Request {
     Inlined(Wanted),
     /// To any voter that has reached `through`, for a `Page` of the table's log.
     Log { table: TableId, after: Version, through: Version },
+    /// To every node: the sender is stopping, and still works for these statements. It needs `ClusterVersion::V7`.
+    Leaving(Vec<model::QueryId>),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -151,6 +153,7 @@ impl Request {
             | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
+            | Self::Leaving(_)
             | Self::Vitals
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,

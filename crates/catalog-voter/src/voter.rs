@@ -276,6 +276,7 @@ impl Voter {
             Request::After(..)
             | Request::Compare(..)
             | Request::Bulletin(_)
+            | Request::Leaving(_)
             | Request::Vitals
             | Request::TimeLink(_)
             | Request::Ballast => {

@@ -70,6 +70,10 @@ impl Host {
                 self.node.transport.health().update(|monitor| monitor.hear_from(self.node.id, from, bulletin));
                 Answer::done(&())
             }
+            (Request::Leaving(queries), _) => {
+                self.node.transport.health().update(|monitor| monitor.peer_is_stopping(from, queries));
+                Answer::done(&())
+            }
             (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),
             (Request::TimeLink(from), _) => Answer::of(self.node.time_link(from).await),
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),

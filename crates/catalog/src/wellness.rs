@@ -1,16 +1,20 @@
 //! What a node knows of its own health and its peers', and what it tells the leader about them.
 
-use std::time::Duration;
+use std::{convert::Infallible, time::Duration};
 
 use catalog_copy::protocol::{Answer, Request};
+use futures::{StreamExt, stream};
 use health::{Evidence, Monitor, Reading, Resource};
 use memory::TheNode;
-use model::{Error, NodeId};
-use timeouts::RETURN_PROBE;
-use tokio::time::timeout;
+use model::{ClusterVersion, Error, NodeId, QueryId};
+use timeouts::{LEAVING_EVERY, NOTICE_EVERY, NOTICE_TIMEOUT, RETURN_PROBE};
+use tokio::time::{Instant, sleep, timeout};
 use transport::Health;
 
 use crate::Catalog;
+
+/// Nodes that are told at once that this one is stopping.
+const CONCURRENT_NOTICES: usize = 64;
 
 impl Catalog {
     /// What this node knows of its own health and its peers', which may be later than a pin's verdicts.
@@ -71,6 +75,28 @@ impl Catalog {
         let are_sound =
             |vitals: Vec<Reading>| vitals.iter().all(|it| it.resource == Resource::Cpu || it.symptom().is_none());
         model::decode(&vitals).is_ok_and(are_sound) && !self.health().is_suspected(node)
+    }
+
+    /// For a node that is stopping. It tells the other nodes for which of their statements it still works, so that those
+    /// can leave it. The leader's verdict reaches only new statements.
+    pub async fn hand_work_back(&self, running: impl Fn() -> Vec<QueryId>) -> Infallible {
+        let (transport, mut told, mut told_at) = (&self.node.transport, Vec::new(), Instant::now());
+        loop {
+            let (queries, latest) = (running(), self.latest());
+            let is_due = |query| !told.contains(query) || told_at.elapsed() >= LEAVING_EVERY;
+            if queries.iter().any(is_due) && latest.cluster_version() >= ClusterVersion::V7 {
+                let others = Vec::from_iter(latest.members().iter().map(|it| it.id).filter(|&it| it != self.me()));
+                let request = &Request::Leaving(queries.clone());
+                let tell = |node| async move {
+                    let _: Result<model::Result<Answer>, _> =
+                        timeout(NOTICE_TIMEOUT, transport.call(node, request.service(), request)).await;
+                };
+                (told, told_at) = (queries, Instant::now());
+                stream::iter(others).for_each_concurrent(CONCURRENT_NOTICES, tell).await;
+            }
+            drop(latest);
+            sleep(NOTICE_EVERY).await;
+        }
     }
 
     /// Asks the leader to check on nodes that may not answer, so that later pins list those that do not as down.

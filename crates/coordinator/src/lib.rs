@@ -11,10 +11,6 @@ mod copy;
 mod dependents;
 mod failover;
 mod keys;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
 mod materialized;
 mod narrow;
 mod node;

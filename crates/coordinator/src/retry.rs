@@ -1,18 +1,20 @@
-//! What is tried again when a node fails, and the news for which an attempt is dropped early.
+//! What is tried again when a node fails. This file reads the clocks and the failure detector for `failover`, and makes
+//! the calls that it asks for.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use catalog::{Catalog, MemberState, Snapshot};
-use futures::future::join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
-use model::{Assignment, Error, NodeId, Result, TableId, logical::Query, plan::Stage};
+use model::{Assignment, Error, NodeId, QueryId, Result, TableId, logical::Query, plan::Stage};
 use planner::Goal;
-use timeouts::{Deadline, NOTICE_LASTS, RETRY_PAUSE, STALL_LIMIT};
+use timeouts::{Deadline, LAST_TRY, NOTICE_LASTS, PROBE_EVERY, RETRY_PAUSE, STALL_LIMIT, SUSPECTS_READ_EVERY};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use crate::failover::Setback;
 use crate::{
-    View,
-    failover::{Conditions, Failover, Failure},
+    Run, Tracker, Wait,
+    failover::{Failover, Failure, News, Probe, Rank, Running, worst_of},
     replay::Replay,
 };
 
@@ -35,170 +37,246 @@ impl Work {
     }
 }
 
-/// What an attempt needs to know of the failures around it.
+/// A statement's `Failover`, and all that feeds it.
 pub struct Retries<'a> {
     pub failover: Failover<'a>,
-    pub catalog: Catalog,
-    /// For a write that is tried again: what the failures have left it to wait for the catalog.
-    pub time_for_catalog: Option<Duration>,
-    /// The nodes that the leader could not reach when the snapshot was taken.
-    down: Vec<NodeId>,
-}
-
-/// Why an attempt has not finished.
-pub enum Setback {
-    Failed(Error),
-    /// It was dropped to go around a node that is unwell.
-    Moved,
-    /// The statement was asked to give up its ticket.
-    GaveWay,
-}
-
-impl From<Error> for Setback {
-    fn from(error: Error) -> Self {
-        Self::Failed(error)
-    }
+    catalog: Catalog,
+    tracker: Tracker,
+    query: QueryId,
+    /// Verdicts that the snapshot may have brought before the bulletin has. They count for the first attempt.
+    early_verdicts: Vec<NodeId>,
+    /// Since the first attempt began, or the last milestone.
+    statement: Stopwatch,
+    /// Since the running attempt began, or the last milestone.
+    pub attempt: Stopwatch,
+    began: Instant,
+    last_failure: Instant,
+    last_probes: Instant,
+    last_milestone: Option<Instant>,
+    /// When each node last failed an attempt, or was left.
+    last_used: BTreeMap<NodeId, Instant>,
 }
 
 impl<'a> Retries<'a> {
-    /// `snapshot` is that of the view.
-    pub fn new(snapshot: &'a Snapshot, view: &View, work: &Work, catalog: Catalog) -> Self {
+    /// `snapshot` is that of the run's view.
+    pub fn new(snapshot: &'a Snapshot, run: &Run, work: &Work) -> Self {
+        let (catalog, tracker, view) = (run.scope.node.catalog.clone(), run.scope.tracker.clone(), &run.view);
         let latest = catalog.latest();
+        let doubted = view.slow().iter().map(|&node| (node, Rank::Doubted));
+        let neighbours = catalog.suspected().into_iter().flat_map(|node| neighbours_of(snapshot, node));
         // An owner makes a shard's new segments on its own disk.
-        let full = Vec::from_iter(latest.members().iter().filter(|it| it.is_full && work.writes()).map(|it| it.id));
-        let gone = Vec::from_iter(snapshot.members().iter().map(|it| it.id).filter(|&node| is_gone(&latest, node)));
-        let suspected = catalog.suspected();
-        let neighbours: Vec<_> = suspected.iter().flat_map(|&node| neighbours_of(snapshot, node)).collect();
-        let failover = Failover::new(
-            snapshot.shard_map(),
-            [view.slow(), &neighbours, &full, &suspected, view.down(), &gone].concat(),
-        );
-        let (unwell, down): (Vec<_>, _) =
-            view.down().iter().partition(|&&it| matches!(view.verdict(it), Some(Verdict::Unwell(_))));
-        let mut retries = Self { failover, catalog, time_for_catalog: None, down };
-        // The snapshot may have brought a verdict before the bulletin has.
-        let mut conditions = Conditions::from_iter(unwell.into_iter().map(|node| (node, Condition::Slow)));
-        conditions.extend(retries.conditions());
-        retries.failover.heed(&conditions);
-        retries
-    }
-
-    pub fn conditions(&self) -> Conditions {
-        self.catalog.health().read(|monitor| self.conditions_by(monitor))
-    }
-
-    fn conditions_by(&self, monitor: &Monitor) -> Conditions {
-        let mut conditions = monitor.conditions();
-        conditions.extend(self.down.iter().chain(&monitor.silent()).map(|&node| (node, Condition::Stopped)));
-        conditions
-    }
-
-    /// The nodes that are suspected, but for those that have only a verdict against them.
-    pub fn suspected(&self) -> Vec<NodeId> {
-        let (conditions, mut suspected) = (self.conditions(), self.catalog.suspected());
-        suspected.retain(|node| conditions.get(node).is_none_or(|&condition| condition == Condition::Stopped));
-        suspected
-    }
-
-    /// Takes back the replicas that have returned, if this failure makes them necessary. `age` is the statement's.
-    ///
-    /// No probe shows whether a node that was reached, and failed at its work, would do so again. It must have restarted.
-    pub async fn recall_replicas(&mut self, failure: &Failure, age: Duration) {
-        let (catalog, failover) = (&self.catalog, &self.failover);
-        let is_back = async |node| {
-            let is_fresh = !failover.has_failed_at_work(node) || catalog.has_restarted(node, age + NOTICE_LASTS);
-            (is_fresh && catalog.is_fit(node).await).then_some(node)
-        };
-        for node in join_all(failover.wanted_back(failure).into_iter().map(is_back)).await.into_iter().flatten() {
-            self.down.retain(|&other| other != node);
-            self.failover.take_back(node);
+        let full = latest.members().iter().filter(|it| it.is_full && work.writes()).map(|it| (it.id, Rank::Full));
+        let gone = snapshot.members().iter().filter(|it| is_gone(&latest, it.id)).map(|it| (it.id, Rank::Out));
+        let advice = worst_of(doubted.chain(neighbours.map(|node| (node, Rank::Neighbour))).chain(full).chain(gone));
+        let (early_verdicts, down): (Vec<_>, Vec<_>) = (view.down().iter())
+            .filter(|&node| advice.get(node) != Some(&Rank::Out))
+            .partition(|&&node| matches!(view.verdict(node), Some(Verdict::Unwell(_))));
+        let (now, stopwatch) = (Instant::now(), Stopwatch::start(&tracker));
+        Self {
+            failover: Failover::new(snapshot.shard_map(), advice, &down),
+            catalog,
+            tracker,
+            query: run.id,
+            early_verdicts,
+            statement: stopwatch.clone(),
+            attempt: stopwatch,
+            began: now,
+            last_failure: now,
+            last_probes: now,
+            last_milestone: Deadline::current().last_milestone(),
+            last_used: BTreeMap::new(),
         }
     }
 
-    pub fn avoided(&self) -> &[NodeId] {
-        self.failover.avoided()
+    /// Gives the nodes that the next attempt does without.
+    pub fn begin(&mut self) -> Vec<NodeId> {
+        self.look_for_milestone();
+        let mut news = self.news();
+        for node in std::mem::take(&mut self.early_verdicts) {
+            news.ranks.entry(node).or_insert(Rank::Unwell(Condition::Slow));
+        }
+        self.failover.begin(&news).to_vec()
+    }
+
+    fn news(&self) -> News {
+        self.catalog.health().read(|monitor| self.news_from(monitor))
+    }
+
+    fn news_from(&self, monitor: &Monitor) -> News {
+        let (me, silent, conditions) = (self.catalog.me(), monitor.silent(), monitor.conditions());
+        let rank = |node| match conditions.get(&node) {
+            _ if silent.contains(&node) => Rank::Out,
+            Some(Condition::Stopped) => Rank::Out,
+            Some(&condition) => Rank::Unwell(condition),
+            None => Rank::Lossy,
+        };
+        let suspects = monitor.suspected().into_iter().map(|node| (node, rank(node)));
+        let ranks = worst_of(suspects.chain(monitor.stopping().map(|(node, _)| (node, Rank::Stopping))));
+        // No other attempt could do without this node's own CPU or link.
+        let may_hold_up = |(node, ailment): &(&NodeId, &Ailment)| matches!(ailment, Ailment::Stalled(it) if **node != me || !matches!(it, Resource::Cpu | Resource::Link));
+        let stalled = monitor.unwell().iter().filter(may_hold_up);
+        let stalled =
+            stalled.map(|(&node, ailment)| (node, ailment.clone(), monitor.has_hung_for_long(node))).collect();
+        let leaving = monitor.stopping().filter(|(_, queries)| queries.contains(&self.query)).map(|(node, _)| node);
+        News { ranks, silent, stalled, leaving: leaving.collect() }
+    }
+
+    fn look_for_milestone(&mut self) {
+        let latest = Deadline::current().last_milestone();
+        if let Some(at) = latest.filter(|_| latest != self.last_milestone) {
+            self.last_milestone = latest;
+            self.failover.pass_milestone();
+            self.statement.restart_at(at);
+            self.attempt.restart_at(at.max(self.attempt.started));
+        }
     }
 
     /// A reason to drop the attempt that begins now, without waiting for it to fail by itself. There may never be one.
-    pub async fn bad_news(&self, work: &Work) -> Setback {
-        let suspect = async { self.new_suspect().await.filter(|_| work.can_start_again()) };
+    pub async fn bad_news(&mut self, work: &Work) -> Setback {
+        let (catalog, me) = (self.catalog.clone(), self.catalog.me());
+        let patience = (work.writes() && self.failover.has_failed()).then(|| self.time_for_catalog(work));
+        // The nodes that write may need the catalog for a stand-in, and would wait for it with a whole deadline of their
+        // own. So the coordinator looks for it meanwhile, for as long as one such wait lasts.
+        let lost_catalog = async { first_failure(patience.filter(|it| *it < STALL_LIMIT)?, || catalog.pin()).await };
+        let rows = if let Work::Load(_, Goal::Write(_), rows) = work { Some(rows) } else { None };
+        let rows = rows.filter(|_| self.failover.could_spare(me));
         tokio::select! {
-            Some(node) = suspect => Error::unreachable(node, "it has stopped answering").into(),
-            Some(outage) = self.overdue() => outage.into(),
-            Some(error) = self.lost_catalog() => error.into(),
-            Some(error) = self.own_disk_failure(work) => error.into(),
-            error = self.stopped_node() => error.into(),
-            () = self.way_around(work) => Setback::Moved,
+            setback = self.watch(work) => setback,
+            Some(error) = lost_catalog => error.into(),
+            Some(error) = async { rows?.disk_failure().await } => error.blaming(me).into(),
         }
     }
 
-    /// A node that somebody finds silent while an attempt is young. The attempt would need seconds more to find out itself.
-    async fn new_suspect(&self) -> Option<NodeId> {
-        let watch = async {
-            loop {
-                sleep(timeouts::SUSPECTS_READ_EVERY).await;
-                let is_new = |node: &NodeId| !self.failover.has_considered(*node);
-                if let Some(node) = self.suspected().into_iter().find(is_new) {
-                    return node;
-                }
-            }
-        };
-        timeout(timeouts::FAILURE_NOTICED_WITHIN, watch).await.ok()
-    }
-
-    /// Ends once the attempt may depend on a node that is unwell, and another would do better.
-    async fn way_around(&self, work: &Work) {
-        let (health, began, mut conditions) = (self.catalog.health(), Instant::now(), Conditions::new());
-        sleep(timeouts::SUSPECTS_READ_EVERY).await;
+    /// Ticks `failover`, and meanwhile looks for the nodes that are absent, so that the next attempt can use those that are back.
+    async fn watch(&mut self, work: &Work) -> Setback {
+        let (began, time_left, mut probes) = (Instant::now(), Deadline::current().left(), FuturesUnordered::new());
+        sleep(SUSPECTS_READ_EVERY).await;
         loop {
-            conditions =
-                health.until(|monitor| Some(self.conditions_by(monitor)).filter(|now| *now != conditions)).await;
-            for (node, ailment) in health.read(|monitor| monitor.unwell().clone()) {
-                if work.can_start_again()
-                    && self.may_wait_for(node, &ailment)
-                    && self.failover.should_move_off(node, &conditions, began.elapsed())
-                {
-                    return tracing::warn!(%node, "a statement starts again without a node that is unwell: {ailment}");
-                }
+            self.look_for_milestone();
+            let (news, age) = (self.news(), began.elapsed());
+            let running = Running {
+                age,
+                at_stake: age.min(self.attempt.started.elapsed()),
+                share_read: news.leaving.first().and_then(|_| self.tracker.status().progress),
+                time_left,
+                can_start_again: work.can_start_again(),
+            };
+            if let Some(setback) = self.failover.tick(&news, running) {
+                return setback;
             }
+            if probes.is_empty() && self.last_probes.elapsed() >= PROBE_EVERY {
+                probes.extend(self.failover.absent().into_iter().map(|node| self.probe(node)));
+                self.last_probes = Instant::now();
+            }
+            let changed = self.catalog.health().until(|monitor| (self.news_from(monitor) != news).then_some(()));
+            let probed = tokio::select! {
+                Some(probed) = probes.next() => probed,
+                _ = timeout(SUSPECTS_READ_EVERY, changed) => continue,
+            };
+            self.failover.probed(probed.0, probed.1);
         }
     }
 
-    async fn own_disk_failure(&self, work: &Work) -> Option<Error> {
-        let (Work::Load(_, Goal::Write(_), rows), me) = (work, self.catalog.me()) else { return None };
-        let error = rows.disk_failure().await?;
-        self.failover.could_spare(me).then(|| error.blaming(me))
+    fn probe(&self, node: NodeId) -> impl Future<Output = (NodeId, Probe)> + use<> {
+        let (catalog, since) = (self.catalog.clone(), *self.last_used.get(&node).unwrap_or(&self.began));
+        Box::pin(async move {
+            let is_fit = catalog.is_fit(node).await;
+            // A node may fail at its work because it has only just started.
+            (node, Probe { is_fit, has_restarted: catalog.has_restarted(node, since.elapsed() + NOTICE_LASTS) })
+        })
     }
 
-    /// A node whose progress has stopped. Its connections stay alive, so nothing else would end the attempt.
-    async fn stopped_node(&self) -> Error {
-        let stopped = |monitor: &Monitor| {
-            let mut awaited = monitor.unwell().iter().filter(|(node, ailment)| self.may_wait_for(**node, ailment));
-            let (node, ailment) = awaited.find(|(node, _)| monitor.has_hung_for_long(**node))?;
-            Some(Error::unreachable(*node, ailment))
+    /// The attempt was dropped to go around `node`.
+    pub fn moved(&mut self, node: NodeId) {
+        self.look_for_milestone();
+        let (news, deadline) = (self.news(), Deadline::current());
+        match news.stalled.iter().find(|(stalled, ..)| *stalled == node) {
+            Some((_, ailment, _)) => {
+                tracing::warn!(%node, "a statement starts again without a node that is unwell: {ailment}")
+            }
+            None => tracing::info!(%node, "a statement goes on without a node that is stopping"),
+        }
+        self.last_used.insert(node, Instant::now());
+        deadline.set_left(self.failover.after_move(node, &news, self.attempt.outside_queue(), deadline.left()));
+    }
+
+    /// Tells `failover` of a failure, and does what it decides. It returns when the next attempt may begin.
+    pub async fn failed(&mut self, error: Error, culprit: NodeId, neighbours: Vec<NodeId>) -> Result<()> {
+        self.look_for_milestone();
+        let (deadline, accused) = (Deadline::current(), [&neighbours[..], &[culprit]].concat());
+        let failure = Failure {
+            error,
+            ran_for: self.attempt.outside_queue(),
+            since_last: std::mem::replace(&mut self.last_failure, Instant::now()).elapsed(),
+            neighbours,
+            has_hung_for_long: self.catalog.health().read(|monitor| monitor.has_hung_for_long(culprit)),
+            time_left: deadline.left(),
         };
-        sleep(timeouts::UNWELL_WAIT).await;
-        self.catalog.health().until(stopped).await
+        self.last_used.insert(culprit, Instant::now());
+        let retry = match self.failover.after(failure, &self.news()) {
+            Ok(retry) => retry,
+            Err(error) => return self.recall_replicas().await.then(|| deadline.set_left(LAST_TRY)).ok_or(error),
+        };
+        if retry.is_news {
+            self.catalog.suspect(accused);
+        }
+        if !retry.pause.is_zero() {
+            self.tracker.waiting(Wait::Replicas, sleep(retry.pause)).await;
+        }
+        deadline.set_left(retry.time_left);
+        Ok(())
     }
 
-    /// No other attempt could do without this node's own CPU or link.
-    fn may_wait_for(&self, node: NodeId, ailment: &Ailment) -> bool {
-        let can_be_left =
-            |resource: &Resource| !matches!(resource, Resource::Cpu | Resource::Link) || node != self.catalog.me();
-        matches!(ailment, Ailment::Stalled(resource) if can_be_left(resource)) && !self.avoided().contains(&node)
+    /// A statement never gives up on a node that has come back. Says whether that has ended the outage.
+    async fn recall_replicas(&mut self) -> bool {
+        if !self.failover.hopes_for_a_return() {
+            return false;
+        }
+        let mut probes = FuturesUnordered::from_iter(self.failover.absent().into_iter().map(|node| self.probe(node)));
+        while let Some((node, probe)) = probes.next().await {
+            self.failover.probed(node, probe);
+        }
+        !self.failover.hopes_for_a_return()
     }
 
-    /// The nodes that write may need the catalog for a stand-in, and would wait for it with a whole deadline of their own.
-    /// So the coordinator looks for it meanwhile, for as long as one such wait lasts.
-    async fn lost_catalog(&self) -> Option<Error> {
-        let patience = self.time_for_catalog.filter(|left| *left < STALL_LIMIT)?;
-        first_failure(patience, || self.catalog.pin()).await
+    /// Since the statement last advanced.
+    pub fn idle(&self) -> Duration {
+        Deadline::current().idle_since(self.statement.started)
     }
 
-    /// An attempt can take many seconds to fail by itself, and the client is promised its error in time.
-    async fn overdue(&self) -> Option<Error> {
-        sleep(Deadline::current().left().max(RETRY_PAUSE)).await;
-        self.failover.overdue(&self.suspected())
+    pub fn time_for_catalog(&mut self, work: &Work) -> Duration {
+        self.look_for_milestone();
+        let age = self.statement.outside_queue();
+        // A load that was still taking rows was not waiting for a fault to be noticed.
+        let age = if matches!(work, Work::Load(..)) { age.min(self.idle()) } else { age };
+        let waited_for_a_disk = self.catalog.health().read(|monitor| monitor.has_met_a_hang(age));
+        self.failover.time_for_catalog(age, self.catalog.leaderless_for(), waited_for_a_disk)
+    }
+}
+
+#[derive(Clone)]
+pub struct Stopwatch {
+    tracker: Tracker,
+    started: Instant,
+    queued_before: Duration,
+}
+
+impl Stopwatch {
+    fn start(tracker: &Tracker) -> Self {
+        Self { tracker: tracker.clone(), started: Instant::now(), queued_before: tracker.queued() }
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_at(Instant::now());
+    }
+
+    fn restart_at(&mut self, at: Instant) {
+        (self.started, self.queued_before) = (at, self.tracker.queued());
+    }
+
+    /// Without the wait for a ticket. The queue itself counts that against the deadline, and only during an outage.
+    fn outside_queue(&self) -> Duration {
+        self.started.elapsed().saturating_sub(self.tracker.queued().saturating_sub(self.queued_before))
     }
 }
 
@@ -224,7 +302,7 @@ async fn first_failure<T, Call: Future<Output = Result<T>>>(
     patience: Duration,
     call: impl Fn() -> Call,
 ) -> Option<Error> {
-    let (began, least) = (Instant::now(), patience.min(timeouts::LEAST_TIME_FOR_OTHER_REPLICAS));
+    let (began, least) = (Instant::now(), patience.min(LAST_TRY));
     for _ in 0..timeouts::ticks(STALL_LIMIT, RETRY_PAUSE) {
         sleep(RETRY_PAUSE).await;
         let left = patience.saturating_sub(began.elapsed()).max(least);

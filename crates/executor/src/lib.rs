@@ -129,4 +129,9 @@ impl Executor {
     pub fn attempts(&self) -> usize {
         self.0.participants.lock().len()
     }
+
+    /// The statements of those attempts.
+    pub fn queries(&self) -> Vec<model::QueryId> {
+        self.0.participants.lock().keys().map(|attempt| attempt.query).collect()
+    }
 }

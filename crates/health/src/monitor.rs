@@ -4,10 +4,10 @@ use std::{
     time::Duration,
 };
 
-use model::NodeId;
+use model::{NodeId, QueryId};
 use timeouts::{
-    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, LONGEST_DEADLINE_TICK,
-    PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_GIVES_UP_AFTER, UNWELL_WAIT, VITALS_EVERY,
+    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, LEAVING_LASTS,
+    LONGEST_DEADLINE_TICK, PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_GIVES_UP_AFTER, UNWELL_WAIT, VITALS_EVERY,
 };
 
 use crate::{
@@ -49,6 +49,8 @@ pub struct Monitor {
     hung: BTreeMap<NodeId, Duration>,
     /// Since when the bulletins have said of each node that its disk hangs.
     said_to_hang: BTreeMap<NodeId, Duration>,
+    /// The statements for which each node that is stopping still works, and until when its word holds.
+    stopping: BTreeMap<NodeId, (Vec<QueryId>, Duration)>,
     mark: Mark,
     unsent: Unsent,
     vitals_due: Duration,
@@ -75,6 +77,7 @@ impl Monitor {
         for nodes in [&mut self.silent, &mut self.lossy, &mut self.shunned, &mut self.hung] {
             nodes.retain(|_, ends| now < *ends);
         }
+        self.stopping.retain(|_, (_, ends)| now < *ends);
         self.failures.retain(|node, _| self.shunned.contains_key(node));
         if now >= self.bulletin_ends {
             self.unwell.clear();
@@ -132,6 +135,15 @@ impl Monitor {
     /// The peer has turned our work away, because its disk has hung for `DISK_HANGS_AFTER`.
     pub fn turned_away_by(&mut self, peer: NodeId) {
         self.hung.insert(peer, self.now + UNWELL_WAIT);
+    }
+
+    /// The peer is stopping, and still works for these statements.
+    pub fn peer_is_stopping(&mut self, peer: NodeId, queries: Vec<QueryId>) {
+        self.stopping.insert(peer, (queries, self.now + LEAVING_LASTS));
+    }
+
+    pub fn stopping(&self) -> impl Iterator<Item = (NodeId, &[QueryId])> {
+        self.stopping.iter().map(|(&node, (queries, _))| (node, &queries[..]))
     }
 
     pub fn condition(&self, node: NodeId) -> Condition {

@@ -55,6 +55,7 @@ impl Stop {
         tokio::select! {
             () = finish => tracing::info!("stopped"),
             never = catalog.repeat_notice() => match never {},
+            never = engine.hand_work_back() => match never {},
         }
     }
 }

@@ -93,6 +93,11 @@ impl Engine {
         self.statements() > 0 || self.coordinator.executor.attempts() > 0
     }
 
+    /// For a node that is stopping: other nodes' statements leave it, unless they are short or nearly done.
+    pub async fn hand_work_back(&self) -> std::convert::Infallible {
+        self.catalog().hand_work_back(|| self.coordinator.executor.queries()).await
+    }
+
     /// The error as a user is to read it. A frontend does this once, when it passes the error on.
     pub fn with_node_names(&self, error: &Error) -> Error {
         system::with_node_names(error, &self.catalog().latest())

@@ -296,7 +296,7 @@ impl Session {
 
     async fn end_latest_statement(&mut self) -> Result<()> {
         let (deadline, scope) = (self.latest.0.clone(), Scope { began: self.latest.1, ..self.scope() });
-        deadline.set_left(deadline.left().max(timeouts::LEAST_TIME_FOR_COMMIT));
+        deadline.set_left(deadline.left().max(timeouts::LAST_TRY));
         deadline.within(self.end_statement(&scope)).await
     }
 

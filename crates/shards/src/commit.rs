@@ -419,7 +419,7 @@ impl Shards {
 /// as lost, as a failed attempt does. Otherwise a whole wait for the catalog could follow, and its error would be late.
 pub(crate) fn waited_in_vain(since: Instant) {
     if since.elapsed() >= timeouts::UNWELL_WAIT {
-        Deadline::current().lose_since_advance(timeouts::LEAST_TIME_FOR_COMMIT);
+        Deadline::current().lose_since_advance(timeouts::LAST_TRY);
     }
 }
 

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use placement::REPLICAS;
 use storage::StoredFile;
 use timeouts::{
-    Deadline, LEAST_TIME_AFTER_A_HANG, LEAST_TIME_FOR_STAND_INS, PROMISED_AVOIDANCE, PROMISED_DELAY, STALL_LIMIT,
-    STRAGGLER_WAIT, SUSPECTS_READ_EVERY, timeout_in_ticks,
+    Deadline, LAST_TRY, LEFT_AFTER_A_HANG, PROMISED_AVOIDANCE, PROMISED_DELAY, STALL_LIMIT, STRAGGLER_WAIT,
+    SUSPECTS_READ_EVERY, timeout_in_ticks,
 };
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -121,7 +121,7 @@ impl Shards {
             if find(&latest).is_none() {
                 // The voters may have the very disks that were just waited for in vain.
                 let is_late = self.0.transport.health().read(Monitor::was_turned_away);
-                let deadline = if is_late { Deadline::with_left(LEAST_TIME_AFTER_A_HANG) } else { Deadline::current() };
+                let deadline = if is_late { Deadline::with_left(LEFT_AFTER_A_HANG) } else { Deadline::current() };
                 latest = match deadline.within(catalog.take_steps(vec![Step::StandIn { shard: shard.id, node }])).await
                 {
                     Ok(later) => later,
@@ -264,8 +264,8 @@ impl Shards {
 
 /// For how long a write may still go without progress, once it has `waited` in vain for a majority.
 pub(crate) fn time_after_majority_failed(waited: Duration) -> Duration {
-    let left = (STALL_LIMIT + LEAST_TIME_FOR_STAND_INS).saturating_sub(waited);
-    Duration::from_secs(left.as_secs()).clamp(LEAST_TIME_FOR_STAND_INS, STALL_LIMIT)
+    let left = (STALL_LIMIT + LAST_TRY).saturating_sub(waited);
+    Duration::from_secs(left.as_secs()).clamp(LAST_TRY, STALL_LIMIT)
 }
 
 /// The node that would add most to these holders, if they need any. All who ask choose alike, so a shard gets few stand-ins.

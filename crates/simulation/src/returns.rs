@@ -1,11 +1,15 @@
 //! Replicas that fail one statement in turn, and are back before the last one fails. That is no outage.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use model::Value;
 
 use crate::{
-    cluster::{Cluster, Reply},
+    cluster::{Cluster, PATIENCE, Reply},
     runner::Runner,
     scenarios::{Scene, holders_of_a_shard},
 };
@@ -88,6 +92,39 @@ fn a_long_query_that_has_outlived_an_outage_outlives_another_fault() {
         query.cluster.run_for(2 * ABSENCE);
         holders.iter().for_each(|&holder| query.cluster.start(holder));
         query.loses(&holders[..2], seed);
+        query.succeeds();
+    });
+}
+
+/// Never more than one node is down. Most attempts are too short to count as progress.
+#[test]
+fn a_long_query_outlives_dozens_of_single_deaths() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        for holder in query.holders.repeat(10) {
+            query.cluster.run_for(Duration::from_millis([500, 3000][seed as usize % 2]));
+            assert!(query.reply.get().is_none(), "it ended too soon: {:?}", query.reply.get());
+            query.cluster.kill(holder);
+            query.cluster.start(holder);
+            assert!(query.cluster.run_until(PATIENCE, |cluster| cluster.is_up(holder)));
+        }
+        query.succeeds();
+    });
+}
+
+#[test]
+fn a_long_query_leaves_a_stopping_node_at_once() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        let (holder, is_idle) = (query.holders[seed as usize % 3], Arc::new(OnceLock::new()));
+        query.cluster.run_for(Duration::from_secs(3));
+        query.cluster.give_notice(holder);
+        query.cluster.run_for(Duration::from_secs(3));
+        let seen = is_idle.clone();
+        query.cluster.spawn_on(holder, async move |node| seen.set(!node.is_busy()).unwrap());
+        query.cluster.run_for(Duration::from_millis(10));
+        assert_eq!((is_idle.get(), query.reply.get().is_some()), (Some(&true), false));
+        query.cluster.kill(holder);
         query.succeeds();
     });
 }

@@ -26,6 +26,7 @@ struct Lost {
     /// Waits that overlap count once.
     counted_until: Option<Instant>,
     advanced: Option<Instant>,
+    milestone: Option<Instant>,
 }
 
 impl Deadline {
@@ -80,6 +81,16 @@ impl Deadline {
     pub fn progress(&self) {
         self.set_left(STALL_LIMIT);
         self.advance();
+    }
+
+    /// The statement has finished work that no later attempt will do again.
+    pub fn milestone(&self) {
+        self.progress();
+        self.0.lock().milestone = Some(Instant::now());
+    }
+
+    pub fn last_milestone(&self) -> Option<Instant> {
+        self.0.lock().milestone
     }
 
     /// The statement has moved on, as by taking more of its client's rows. That gives it back no time that it has lost.

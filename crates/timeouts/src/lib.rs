@@ -246,7 +246,11 @@ pub const SLOW_COMMIT: Duration = millis(600);
 /// A node repeats that it is stopping, since only the leader remembers it, and the leader may change.
 pub const NOTICE_EVERY: Duration = millis(250);
 
-/// Such a notice, or a handover before it, takes milliseconds. If it takes this long, there is no majority to hear it.
+/// A node that is stopping tells all others which statements it still works for, this often. They believe it for that long.
+pub const LEAVING_EVERY: Duration = seconds(1);
+pub const LEAVING_LASTS: Duration = LEAVING_EVERY.saturating_mul(3);
+
+/// A notice, or a handover before it, takes milliseconds. If it takes this long, there is no majority to hear it.
 pub const NOTICE_TIMEOUT: Duration = seconds(1);
 
 /// For a node's word that it now serves. If the leader never hears, it assumes the best after `NOTICE_LASTS`.
@@ -302,26 +306,18 @@ pub const LONGEST_DEADLINE_TICK: Duration = seconds(2);
 /// again on another node's word.
 pub const FAILURE_NOTICED_WITHIN: Duration = seconds(4);
 
-/// A young attempt looks this often at whom other nodes have found silent.
+/// An attempt looks at least this often at what is known of other nodes.
 pub const SUSPECTS_READ_EVERY: Duration = millis(200);
-
-/// An attempt that ran this long before it failed was working, and not only waiting for a fault to be noticed.
-pub const LONG_ATTEMPT: Duration = seconds(20);
 
 /// The most that one round of a commit counts as lost. It leaves time to give the commit up.
 pub const LOST_COMMIT_ROUND: Duration = seconds(12);
 
-/// Whatever a statement has lost so far, it gets this long to try replicas that have not failed it.
-pub const LEAST_TIME_FOR_OTHER_REPLICAS: Duration = seconds(8);
+/// Whatever a statement has lost so far, a step that it has not tried yet gets this long: other replicas, stand-ins, or
+/// its commit. So a commit can still be refused once, and be mended.
+pub const LAST_TRY: Duration = seconds(6);
 
-/// A statement that has waited for a disk which hung for long gets only this long, for another attempt or for the catalog.
-pub const LEAST_TIME_AFTER_A_HANG: Duration = seconds(4);
-
-/// However long a write has waited in vain for a majority, its stand-ins may go this long without progress.
-pub const LEAST_TIME_FOR_STAND_INS: Duration = seconds(7);
-
-/// Whatever a statement has lost so far, its commit gets this long. So it can still be refused once, and be mended.
-pub const LEAST_TIME_FOR_COMMIT: Duration = seconds(6);
+/// What remains of `STALL_LIMIT` after a disk has been waited for until it was given up.
+pub const LEFT_AFTER_A_HANG: Duration = STALL_LIMIT.saturating_sub(DISK_HANGS_AFTER);
 
 /// A statement that has met a failure plans to give its error at this age. The rest is for a machine that is slow.
 pub const ERROR_DUE: Duration = seconds(24);
@@ -414,32 +410,27 @@ const _: () = {
     assert!(fits(&[VOTER_CATCH_UP], VOTER_ANSWER) && fits(&[VOTER_ANSWER, ELECTION], STARVED_GIVES_UP_AFTER));
     // A stage outlasts one voter that does not answer, and its wait is not taken for work.
     assert!(fits(&[VOTER_ANSWER, VOTER_CATCH_UP], STAGE_CATCH_UP));
-    assert!(fits(&[STAGE_CATCH_UP, DEADLINE_TICK], LONG_ATTEMPT));
+    assert!(fits(&[STAGE_CATCH_UP], PROMISED_AVOIDANCE));
     assert!(fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN, FAILURE_NOTICED_WITHIN, RETURN_PROBE], PROMISED_ERROR));
 
     assert!(fits(&[SILENCE_LIMIT, CONNECTION_TICK], FAILURE_NOTICED_WITHIN));
-    // Waiting for three silent replicas, one after the other, is not taken for work.
-    assert!(fits(&[FAILURE_NOTICED_WITHIN; 3], LONG_ATTEMPT));
     assert!(fits(&[LOST_COMMIT_ROUND, ABORT_COMMIT_WITH], STALL_LIMIT));
-    // Nor is waiting for the faults that take longest to notice, and the error still comes in time.
+    // After the fault that takes longest to notice, the error still comes in time.
     let hang_noticed = sum(&[PROBE_EVERY, DISK_HANGS_AFTER, CONNECTION_TICK]);
-    assert!(fits(&[UNACKNOWLEDGED_LIMIT, CONNECTION_TICK], LONG_ATTEMPT) && fits(&[hang_noticed], LONG_ATTEMPT));
     assert!(fits(&[PROMISED_AVOIDANCE], UNWELL_GIVES_UP_AFTER) && fits(&[UNWELL_GIVES_UP_AFTER], DISK_HANGS_AFTER));
     let two_more_replicas = sum(&[CONNECTION_TICK; 2]);
-    assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_FOR_OTHER_REPLICAS, RETRY_PAUSE], PROMISED_ERROR));
-    assert!(fits(&[hang_noticed, two_more_replicas, LEAST_TIME_AFTER_A_HANG, RETRY_PAUSE], ERROR_DUE));
-    assert!(fits(&[STALL_LIMIT, LEAST_TIME_FOR_STAND_INS, DEADLINE_TICK, DEADLINE_TICK], PROMISED_ERROR));
-    assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEAST_TIME_FOR_STAND_INS));
-    assert!(fits(&[ABORT_COMMIT_WITH, DEADLINE_TICK], LEAST_TIME_FOR_COMMIT));
-    assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEAST_TIME_AFTER_A_HANG));
+    assert!(fits(&[hang_noticed, two_more_replicas, LEFT_AFTER_A_HANG, RETRY_PAUSE], ERROR_DUE));
+    assert!(fits(&[ELECTION, CATALOG_RETRY_LONGEST], LEFT_AFTER_A_HANG));
+    // A last try outlasts the failure of one more node, and does not make the error late.
+    assert!(fits(&[PROMISED_DELAY], ABORT_COMMIT_WITH) && fits(&[ABORT_COMMIT_WITH, DEADLINE_TICK], LAST_TRY));
+    assert!(fits(&[STALL_LIMIT, LAST_TRY, DEADLINE_TICK, DEADLINE_TICK], PROMISED_ERROR));
     assert!(
         fits(&[STALL_LIMIT, FAILURE_NOTICED_WITHIN], ERROR_DUE) && fits(&[ERROR_DUE, PROMISED_DELAY], PROMISED_ERROR)
     );
-    assert!(fits(&[PROMISED_DELAY], LEAST_TIME_FOR_OTHER_REPLICAS) && fits(&[PROMISED_DELAY], ABORT_COMMIT_WITH));
     // The leader knows by the first check of an outage that began before a statement was queued.
     assert!(fits(&[SILENCE_LIMIT, SILENCE_LIMIT, LEADER_TICK], QUEUE_CHECK_EVERY));
     // A statement that leaves the queue just before a check still has time to fail over.
-    assert!(fits(&[QUEUE_CHECK_EVERY, FAILURE_NOTICED_WITHIN, LEAST_TIME_FOR_OTHER_REPLICAS], STALL_LIMIT));
+    assert!(fits(&[QUEUE_CHECK_EVERY, FAILURE_NOTICED_WITHIN, LAST_TRY], STALL_LIMIT));
 };
 
 /// How many ticks of length `tick` make `time`.

@@ -257,7 +257,10 @@ impl Cluster {
         self.note(format_args!("n{machine} gives notice"));
         let node = self.machines[machine - 1].node.as_ref().unwrap();
         let engine = node.engine.get().unwrap().clone();
-        node.process.runtime.spawn(async move { engine.catalog().give_notice().await });
+        node.process.runtime.spawn(async move {
+            engine.catalog().give_notice().await;
+            engine.hand_work_back().await
+        });
     }
 
     pub fn kill(&mut self, machine: usize) {
