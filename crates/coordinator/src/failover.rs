@@ -195,7 +195,7 @@ impl<'a> Failover<'a> {
         self.roster.note(culprit, reason, neighbours);
         self.roster.choose(news);
         let outage = self.roster.outage();
-        let has_way_around = is_new && !was_avoided && outage.is_none();
+        let has_replicas_to_try = is_new && outage.is_none();
 
         let unnoticed = match reason {
             _ if has_hung_for_long => DISK_HANGS_AFTER,
@@ -210,7 +210,7 @@ impl<'a> Failover<'a> {
         }
         // Disks that hang together are noticed together, so they share what is left after the first.
         let is_first_hang = has_hung_for_long && std::mem::replace(&mut self.trouble, Trouble::Hang) != Trouble::Hang;
-        if has_way_around && (is_first_hang || !has_hung_for_long) {
+        if has_replicas_to_try && (is_first_hang || !has_hung_for_long) {
             time_left = time_left.max(if has_hung_for_long { LEFT_AFTER_A_HANG } else { LAST_TRY });
         }
 
@@ -218,6 +218,7 @@ impl<'a> Failover<'a> {
         let outage = outage.filter(|_| error.state == SqlState::NODE_UNAVAILABLE);
         let outage = outage.map(|outage| outage.with_detail(&error.message));
         self.outage = outage.clone().map(|error| Outage { error, time_left });
+        let has_way_around = has_replicas_to_try && !was_avoided;
         // A node says this only after every holder has told it that it lacks the file, so waiting would not help.
         let is_lost = error.state == SqlState::DATA_CORRUPTED && error.is_bad_replica;
         // Nor is such a disk waited for, or the statements in the queue would hear of it one batch after the other.

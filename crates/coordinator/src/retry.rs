@@ -321,7 +321,7 @@ mod tests {
 
     #[tokio::test]
     async fn slow_answers_of_the_catalog_do_not_use_up_the_time_of_a_write_that_is_tried_again() {
-        let (patience, given) = (Duration::from_secs(8), RefCell::new(Vec::new()));
+        let (patience, given) = (LAST_TRY, RefCell::new(Vec::new()));
         let slow_call = || async {
             given.borrow_mut().push(Deadline::current().left());
             Deadline::current().lose(Duration::from_secs(1));

@@ -53,6 +53,9 @@ const LONGEST_REST: (Duration, Duration) = (Duration::from_secs(3), Duration::fr
 /// A job that has failed is tried again after this long, times the failures in a row.
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
+/// The class of the errors that the values of a row cause.
+const DATA_EXCEPTIONS: &str = "22";
+
 /// How often the versions of tables without changes are moved on.
 const ADVANCE_EVERY: Duration = Duration::from_secs(10);
 
@@ -122,6 +125,8 @@ struct Entry {
     rest: Duration,
     rests_until: Duration,
     failures: u32,
+    /// Its refreshes keep failing on the values of some row.
+    is_stuck: bool,
 }
 
 /// A rollup is written anew once the differences that were appended to it have outgrown it.
@@ -215,26 +220,31 @@ impl Ledger {
         let due = due.filter_map(|it| Some((it, Pace::to_start(loss(it), conditions.is_background_free)?)));
         let gain = |entry: &Entry| entry.worth_seconds / entry.refresh_seconds();
         let due = due.max_by(|one, other| gain(one.0).total_cmp(&gain(other.0)));
+        // It would be dropped once it had lagged for an hour, and the drain would wait for that.
+        let blocks_drain = |it: &Entry| {
+            conditions.has_drain && it.is_stuck && it.stale_since.is_some_and(|since| now >= since + LONGEST_LAG)
+        };
         let mut pace = Pace::Urgent;
         let behind = Vec::from_iter(ready().filter(|it| it.seen.state == State::Behind).map(|it| it.seen.table));
-        let (job, tables) = if let Some(Entry { seen, .. }) = ready().find(|entry| entry.is_over()) {
-            (Job::Drop(seen.table), vec![seen.table])
-        } else if conditions.is_paused && !conditions.has_drain {
-            return None;
-        } else if let Some((entry, its_pace)) = due {
-            let (table, most_rows) = (entry.seen.table, consolidates_over(entry.whole_rows));
-            let job = Job::Refresh { table, most_rows, is_whole: entry.cheaper_whole().is_some() };
-            self.entries.entry(table).and_modify(|entry| entry.is_wanted = false);
-            pace = its_pace;
-            (job, vec![table])
-        } else if let Some(Entry { seen, .. }) = ready().find(|entry| entry.seen.state == State::Outdated) {
-            (Job::Rebuild(seen.table), vec![seen.table])
-        } else if !behind.is_empty() && now >= self.advanced + ADVANCE_EVERY {
-            self.advanced = now;
-            (Job::Advance(behind.clone()), behind)
-        } else {
-            return None;
-        };
+        let (job, tables) =
+            if let Some(Entry { seen, .. }) = ready().find(|entry| entry.is_over() || blocks_drain(entry)) {
+                (Job::Drop(seen.table), vec![seen.table])
+            } else if conditions.is_paused && !conditions.has_drain {
+                return None;
+            } else if let Some((entry, its_pace)) = due {
+                let (table, most_rows) = (entry.seen.table, consolidates_over(entry.whole_rows));
+                let job = Job::Refresh { table, most_rows, is_whole: entry.cheaper_whole().is_some() };
+                self.entries.entry(table).and_modify(|entry| entry.is_wanted = false);
+                pace = its_pace;
+                (job, vec![table])
+            } else if let Some(Entry { seen, .. }) = ready().find(|entry| entry.seen.state == State::Outdated) {
+                (Job::Rebuild(seen.table), vec![seen.table])
+            } else if !behind.is_empty() && now >= self.advanced + ADVANCE_EVERY {
+                self.advanced = now;
+                (Job::Advance(behind.clone()), behind)
+            } else {
+                return None;
+            };
         tables.iter().for_each(|&table| _ = self.entries.entry(table).and_modify(|it| it.busy_since = Some(now)));
         Some((job, tables, pace))
     }
@@ -242,6 +252,8 @@ impl Ledger {
     pub fn done(&mut self, now: Duration, job: &Job, table: TableId, outcome: &Result<Done>) {
         let Some(entry) = self.entries.get_mut(&table) else { return };
         let took = now - entry.busy_since.take().unwrap_or(now);
+        entry.is_stuck = entry.failures > 1
+            && outcome.as_ref().is_err_and(|error| error.state.as_str().starts_with(DATA_EXCEPTIONS));
         match (job, outcome) {
             (Job::Refresh { is_whole, .. }, Ok(Done { seconds, whole })) => {
                 (entry.whole_seconds, entry.difference_seconds) = match is_whole {
@@ -305,6 +317,7 @@ impl Entry {
             rest: Duration::ZERO,
             rests_until: Duration::ZERO,
             failures: 0,
+            is_stuck: false,
         }
     }
 

@@ -9,10 +9,6 @@
 mod commands;
 mod jobs;
 mod keeper;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
 mod ledger;
 mod node;
 mod pace;

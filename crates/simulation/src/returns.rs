@@ -113,13 +113,13 @@ fn a_long_query_outlives_dozens_of_single_deaths() {
 }
 
 #[test]
-fn a_long_query_leaves_a_stopping_node_at_once() {
+fn a_long_query_leaves_a_stopping_node_within_seconds() {
     Runner::new(0..3).expect_no_failure(|seed, root| {
         let mut query = LongQuery::start(seed, root);
         let (holder, is_idle) = (query.holders[seed as usize % 3], Arc::new(OnceLock::new()));
         query.cluster.run_for(Duration::from_secs(3));
         query.cluster.give_notice(holder);
-        query.cluster.run_for(Duration::from_secs(3));
+        query.cluster.run_for(timeouts::PROMISED_DELAY);
         let seen = is_idle.clone();
         query.cluster.spawn_on(holder, async move |node| seen.set(!node.is_busy()).unwrap());
         query.cluster.run_for(Duration::from_millis(10));

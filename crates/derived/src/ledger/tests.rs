@@ -174,5 +174,17 @@ fn a_drain_does_not_wait_for_a_table_that_cannot_be_refreshed() {
         ledger.done(Duration::from_secs(60 * minute), &job, TABLE, &Err(Error::new(SqlState::DIVISION_BY_ZERO, "")));
         !matches!(job, Job::Refresh { .. })
     };
-    crate::known_bug::shows("no drain waits for a derived table", (0..5).any(is_given_up));
+    assert_eq!([0, 1, 2, 3].map(is_given_up), [false, false, false, true]);
+}
+
+#[test]
+fn a_table_that_fails_is_kept_without_a_drain_or_if_the_cluster_is_at_fault() {
+    for (has_drain, state) in [(false, SqlState::DIVISION_BY_ZERO), (true, SqlState::OUT_OF_MEMORY)] {
+        let mut ledger = ledger_of(&[Seen { state: State::Stale, reason: None, ..ADVISED }]);
+        for minute in 0..10 {
+            let job = next(&mut ledger, 60 * minute, Conditions { has_drain, ..USUAL }).unwrap();
+            assert!(matches!(job, Job::Refresh { .. }));
+            ledger.done(Duration::from_secs(60 * minute), &job, TABLE, &Err(Error::new(state, "")));
+        }
+    }
 }
