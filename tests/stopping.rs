@@ -64,6 +64,25 @@ async fn open_work_ends_while_new_work_goes_around_the_node() {
     assert!(!log(&cluster, next).contains("an attempt failed"));
 }
 
+/// The query would run for days, and the grace outlasts the test. So the node stops only if the query leaves it.
+#[tokio::test]
+async fn a_long_query_leaves_a_stopping_node_and_goes_on() {
+    let cluster = Cluster::on_files_with(4, "--memory 256MiB --threads 1 --grace 1000").await;
+    let (client, watcher) = (cluster.connect(1).await, cluster.connect(1).await);
+    client.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 50000) n DISTRIBUTED BY (n)").await;
+    let running = "FROM shardline.queries WHERE query LIKE 'SELECT sum%' AND state = 'running'";
+    let stop = async {
+        let has_begun = &format!("SELECT count(*) {running} AND attempts > 0");
+        eventually("the query runs", async || watcher.row(has_begun).await == "1").await;
+        cluster.signal(3, SIGTERM);
+        eventually("the node has stopped", async || log(&cluster, 3).contains(" stopped")).await;
+        let id = watcher.row(&format!("SELECT id {running}")).await;
+        watcher.run(&format!("CANCEL QUERY {id}")).await;
+    };
+    let endless = "SELECT sum(a.n % (b.n + c.n)) FROM t a, t b, t c";
+    assert_eq!(tokio::join!(client.state(endless), stop).0, "57014");
+}
+
 /// Drivers report what they have read at ReadyForQuery, and an error before that as the statement's.
 async fn a_commit_that_succeeded_is_not_answered_with_an_error_when_the_grace_ends(writes: Writes) {
     let cluster = writes.cluster_with(1, "--memory 256MiB --threads 2 --grace 1").await;
