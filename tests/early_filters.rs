@@ -2,7 +2,6 @@
 
 use crate::{
     harness::{Client, Cluster, refusal},
-    known_bug,
     users::log_in,
 };
 
@@ -108,13 +107,33 @@ async fn a_value_that_grows_too_large_tells_nothing_of_a_hidden_row() {
     let client = cluster.connect(1).await;
     client.run(TABLES).await;
     client.run("CREATE VIEW sold AS SELECT orders.* FROM orders JOIN items USING (id)").await;
+    client.run("CREATE VIEW plain AS SELECT * FROM orders WHERE store NOT LIKE '%e%'").await;
+    client.run("CREATE VIEW computed AS SELECT * FROM orders WHERE length(store) + 1 <> 7").await;
     let long = "a".repeat(30_000);
-    let grown = format!("replace(CASE WHEN store = 'secret' THEN '{long}' END, 'a', '{long}')");
-    let query = format!("SELECT count(*) FROM sold WHERE length({grown}) > 3");
-    assert_eq!(client.row(&query).await, "0");
-
+    let secret = format!("CASE WHEN store = 'secret' THEN '{long}' END");
+    let grown = format!("replace({secret}, 'a', '{long}')");
+    let hidden = [
+        format!("SELECT count(*) FROM sold WHERE length({grown}) > 3"),
+        format!("SELECT count(*) FROM sold WHERE store = 'secret' AND replace('{long}', 'a', '{long}') > store"),
+        format!("SELECT count(*) FROM (SELECT {grown} AS grown FROM sold) s WHERE grown LIKE 'a%'"),
+        format!("SELECT count(*) FROM sold JOIN items i ON i.sku = {grown}"),
+        format!("SELECT count(*) FROM sold WHERE {grown} IN (SELECT sku FROM items)"),
+        format!("SELECT count({grown}) FROM sold"),
+        format!("SELECT count(*) FROM sold WHERE length(replace({secret}, 'a', '{}'){}) > 3", &long[..20], {
+            format!(" || replace({secret}, 'a', '{}')", &long[..20]).repeat(7)
+        }),
+        format!("SELECT count(*) FROM sold WHERE store::int IS NULL OR length({grown}) > 3"),
+        format!("SELECT id - 1 FROM plain WHERE length({grown}) > 3 OR id = 1"),
+        "SELECT id - 1 FROM computed WHERE qty * 2 > 0 AND id < 2".into(),
+    ];
     client.run(DIRTY).await;
-    let outcome = client.simple_query(&query).await;
-    known_bug::shows("a row that a view hides raises no error", outcome.is_ok());
-    assert_eq!(refusal(outcome).code().code(), "54000");
+    for (number, query) in hidden.iter().enumerate() {
+        let outcome = client.query_one(query.as_str(), &[]).await.map(|row| row.get::<_, i64>(0));
+        assert_eq!(outcome.map_err(|error| error.code().cloned()), Ok(0), "query {number}");
+    }
+
+    client.run("INSERT INTO items VALUES (0, 0, '')").await;
+    for query in &hidden[..7] {
+        assert_eq!(client.state(query).await, "54000");
+    }
 }

@@ -7,4 +7,4 @@ It was the only leak left in 1,122 tries of an independent test, after [2683](..
 
 **Fix.** They can fail unless their width is a constant of at most 4,096. The test is `a_row_fails_only_if_it_gets_to_the_filter`.
 
-**Left.** `replace` leaks in the same way, and by reading so does `||`. Declaring functions one by one will not end this. The likely fix of the kind is to treat 54000 as an overflow is treated: start again, with every call that makes a value of any length kept where it was written.
+**Left.** `replace` and `||` leaked in the same way, until [2960](2960-a-long-value-told-of-a-hidden-row.md).

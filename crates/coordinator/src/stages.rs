@@ -8,7 +8,7 @@ use std::{
 use catalog::Class;
 use executor::{Attempt, Ended, Finished, Judge, Terms};
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, SqlState, Table, TableId,
+    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId,
     alarm::{Alarm, Reading},
     logical::Query,
     plan::{Measurement, Operator, Plan, Profile, Stage},
@@ -101,7 +101,7 @@ impl Run {
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let ended = attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await;
-            self.doubts_overflow = ended.as_ref().is_err_and(is_overflow) && planner.may_overflow_early();
+            self.doubts_overflow = ended.as_ref().is_err_and(|error| planner.may_be_early_overflow(error));
             let mut finished = match ended? {
                 Ended::Finished(finished) => *finished,
                 Ended::Stopped((), profile) => {
@@ -203,7 +203,3 @@ impl Run {
     }
 }
 
-/// The only errors of the expressions that the planner computes below joins.
-fn is_overflow(error: &Error) -> bool {
-    [SqlState::NUMERIC_OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW].contains(&error.state)
-}

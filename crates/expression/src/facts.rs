@@ -28,6 +28,18 @@ pub fn can_swell(expr: &Expr) -> bool {
     call_can_swell(*function) || args.iter().any(can_swell)
 }
 
+/// Whether this call itself can pass the node's limit on values, which `can_fail` leaves aside as it does a lack of memory.
+///
+/// It can if it makes a value of any length, or holds more than the two that a comparison does.
+pub fn can_outgrow(call: &Expr) -> bool {
+    let varies = |ty: Type| ty.physical().varies_in_length();
+    match call {
+        Expr::Call { function: Function::In | Function::Tried(_), .. } | Expr::Column(_) | Expr::Literal(..) => false,
+        Expr::Call { function: Function::Cast, args, ty } if args[0].ty().widens_to(*ty) => false,
+        Expr::Call { args, ty, .. } => varies(*ty) || args.iter().filter(|arg| varies(arg.ty())).count() > 2,
+    }
+}
+
 /// Whether a NULL in any argument makes the result NULL.
 pub fn is_strict(function: Function) -> bool {
     use Function::*;
@@ -53,7 +65,8 @@ pub(crate) fn call_is_volatile(function: Function) -> bool {
 pub(crate) fn call_can_fail(function: Function, args: &[Expr], ty: Type) -> bool {
     use Function::*;
     match function {
-        And | Or | Not | Compare(_) | IsNull | In | Case | Coalesce | Later | Tried(_) => false,
+        And | Or | Not | Compare(_) | IsNull | In | Case | Coalesce | Later => false,
+        Tried(on_error) => on_error == OnError::Raise,
         OnlyRow => true,
         Builtin(id) => (builtins::get(id).can_fail)(args),
         Cast => cast_can_fail(args[0].ty(), ty),

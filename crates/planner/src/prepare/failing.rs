@@ -11,7 +11,7 @@
 //!
 //! Either way fewer rows reach the operators in between. So a condition stays above any that are volatile.
 
-use expression::{can_fail, is_volatile};
+use expression::{can_fail, can_outgrow, is_volatile};
 use model::{
     ClusterVersion, Expr, Function, OnError,
     logical::{Logical, Query},
@@ -36,6 +36,8 @@ pub struct EarlyFilters {
     has_volatile_shared: bool,
     /// Whether a condition has been moved with its overflow unmarked, as `is_movable` allows.
     pub moves_overflow: bool,
+    /// Whether a value might pass the node's limit in a row that the query drops.
+    pub moves_growth: bool,
     /// Whether one has been marked to restart the statement.
     pub is_used: bool,
 }
@@ -46,18 +48,22 @@ impl EarlyFilters {
         // A client's rows may be gone by the time that the statement would start again.
         let may_restart =
             context.settings.uses(Technique::EarlyFilters) && !has(&|it| matches!(it, Logical::Input { .. }));
+        let on_error = (context.cluster_version >= ClusterVersion::V6).then_some(if may_restart {
+            OnError::Restart
+        } else {
+            OnError::Keep
+        });
+        let drops_rows = has(&|it| match it {
+            Logical::Filter { input, .. } => any(input, &|it| matches!(it, Logical::Filter { .. } | Logical::Shared { .. })),
+            _ => matches!(it, Logical::Join { .. } | Logical::Aggregate { .. } | Logical::Window { .. }),
+        });
         Self {
-            on_error: (context.cluster_version >= ClusterVersion::V6).then_some(if may_restart {
-                OnError::Restart
-            } else {
-                OnError::Keep
-            }),
+            on_error,
             has_joins: has(&|it| matches!(it, Logical::Join { .. })),
-            drops_rows: has(&|it| {
-                matches!(it, Logical::Join { .. } | Logical::Aggregate { .. } | Logical::Window { .. })
-            }),
-            has_volatile_shared: query.shared.iter().any(|it| any(it, &has_volatile_expr)),
+            drops_rows,
+            has_volatile_shared: query.shared.iter().any(|it| any(it, &|it| has_expr(it, is_volatile))),
             moves_overflow: false,
+            moves_growth: drops_rows && on_error == Some(OnError::Restart) && has(&|it| has_expr(it, has_growth)),
             is_used: false,
         }
     }
@@ -110,7 +116,7 @@ impl EarlyFilters {
                 *condition = Expr::all(marked);
             }
         }
-        is_below_volatile || has_volatile_expr(node)
+        is_below_volatile || has_expr(node, is_volatile)
     }
 
     /// Whether a condition of `node` would be better off if it could move.
@@ -139,10 +145,10 @@ impl EarlyFilters {
     }
 }
 
-/// Keeps all arithmetic where it was written, for a statement that is started again after an early error.
+/// Keeps all that can overflow where it was written, for a statement that is started again after an early error.
 ///
-/// Otherwise a product could overflow in a row that a join drops, and so tell a view's reader of that row.
-pub fn pin_arithmetic(node: &mut Logical) {
+/// Otherwise a product or a text could grow too large in a row that a join drops, and so tell a view's reader of that row.
+pub fn pin_overflows(node: &mut Logical) {
     let pinned = |expr: &Expr| {
         expr.replace(&mut |part| match part {
             Expr::Call { function: Function::Tried(_), .. } => Some(part.clone()),
@@ -150,6 +156,7 @@ pub fn pin_arithmetic(node: &mut Logical) {
                 function: Function::Add | Function::Subtract | Function::Multiply | Function::Divide | Function::Negate,
                 ..
             } if can_fail(part) && is_movable(part) => Some(tried(part.clone(), OnError::Raise)),
+            _ if can_outgrow(part) && is_movable(part) => Some(tried(part.clone(), OnError::Raise)),
             _ => None,
         })
     };
@@ -158,7 +165,7 @@ pub fn pin_arithmetic(node: &mut Logical) {
         Logical::Map { exprs, .. } => exprs.iter_mut().for_each(|(_, expr)| *expr = pinned(expr)),
         _ => {}
     }
-    node.inputs_mut().into_iter().for_each(pin_arithmetic);
+    node.inputs_mut().into_iter().for_each(pin_overflows);
 }
 
 /// Only the operands are marked, so that keys, ranges and alternatives are still seen.
@@ -189,10 +196,14 @@ fn any(node: &Logical, test: &dyn Fn(&Logical) -> bool) -> bool {
     test(node) || node.inputs().into_iter().any(|input| any(input, test))
 }
 
-fn has_volatile_expr(node: &Logical) -> bool {
+fn has_expr(node: &Logical, test: fn(&Expr) -> bool) -> bool {
     match node {
-        Logical::Filter { condition, .. } | Logical::Join { on: condition, .. } => is_volatile(condition),
-        Logical::Map { exprs, .. } => exprs.iter().any(|(_, expr)| is_volatile(expr)),
+        Logical::Filter { condition, .. } | Logical::Join { on: condition, .. } => test(condition),
+        Logical::Map { exprs, .. } => exprs.iter().any(|(_, expr)| test(expr)),
         _ => false,
     }
+}
+
+fn has_growth(expr: &Expr) -> bool {
+    can_outgrow(expr) || matches!(expr, Expr::Call { args, .. } if args.iter().any(has_growth))
 }

@@ -34,7 +34,7 @@ use crate::{
     derived::choose::{self, Reuse},
     prepare::{
         conditions::any,
-        failing::{EarlyFilters, pin_arithmetic},
+        failing::{EarlyFilters, pin_overflows},
         tree::{LogicalNode, Lowering},
     },
     report::{
@@ -72,6 +72,7 @@ pub struct Planner {
     /// Whether a point plan is taken whatever its estimates.
     insists_on_point: bool,
     moves_overflow: bool,
+    moves_growth: bool,
     goal: Goal,
     pub(crate) context: Context,
     knowledge: Knowledge,
@@ -111,7 +112,7 @@ impl Round {
 impl Planner {
     pub fn new(mut query: Query, goal: Goal, context: Context) -> Result<Self> {
         if !context.settings.uses(Technique::EarlyFilters) && context.cluster_version >= model::ClusterVersion::V6 {
-            query.shared.iter_mut().chain([&mut query.root]).for_each(pin_arithmetic);
+            query.shared.iter_mut().chain([&mut query.root]).for_each(pin_overflows);
         }
         if !query.recursions.is_empty() {
             return Parts::first_planner(query, goal, Context { derived: vec![], ..context });
@@ -195,6 +196,7 @@ impl Planner {
             techniques,
             insists_on_point,
             moves_overflow: early.moves_overflow && context.settings.uses(Technique::EarlyFilters),
+            moves_growth: early.moves_growth,
             goal,
             context,
             knowledge,
@@ -297,9 +299,14 @@ impl Planner {
         self.techniques = self.techniques.with(technique);
     }
 
-    /// Whether its plans so far compute a condition's arithmetic, or a part of an aggregation, on rows that a join may yet drop.
-    pub fn may_overflow_early(&self) -> bool {
-        self.moves_overflow || self.rounds.iter().any(|round| round.plan.any(&|it| it.summarized.is_some()))
+    /// Whether `error` is an overflow that its plans so far may have met in a row that a join would yet drop.
+    pub fn may_be_early_overflow(&self, error: &model::Error) -> bool {
+        let moves_its_cause = match error.state {
+            model::SqlState::NUMERIC_OUT_OF_RANGE | model::SqlState::DATETIME_OVERFLOW => self.moves_overflow,
+            model::SqlState::PROGRAM_LIMIT_EXCEEDED => self.moves_growth,
+            _ => return false,
+        };
+        moves_its_cause || self.rounds.iter().any(|round| round.plan.any(&|it| it.summarized.is_some()))
     }
 
     /// Held results that no stage from now on will read.
