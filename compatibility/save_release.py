@@ -11,8 +11,10 @@ import signal
 import subprocess
 import tarfile
 import tempfile
+import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TypedDict
 
@@ -27,6 +29,14 @@ SYSTEM_VIEWS = (
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.
 COMMITS_TO_TRIM_LOG = 1100
+
+# On a small cluster, only the tables after so many are narrow.
+WIDE_TABLES = 256
+
+# So many at once share packs, if each is too large to be inlined.
+PARALLEL_LOADS = 4
+LOADED_ROWS = 400
+LONG_TEXT = "x" * 1000
 
 PATIENCE_SECONDS = 300
 
@@ -123,6 +133,35 @@ def miss_a_partition(cluster: Cluster) -> None:
             dump.execute("ALTER TABLE ONLY public.incomplete ATTACH PARTITION public.refused FOR VALUES IN (1)")
 
 
+def make_narrow_table(client: psycopg.Connection) -> None:
+    client.execute("CREATE TABLE packed (id integer, note text) DISTRIBUTED BY (id)")
+    for _ in range(WIDE_TABLES):
+        client.execute("CREATE TABLE passing (id integer)")
+        client.execute("DROP TABLE passing")
+    client.execute("CREATE TABLE narrow (id integer, note text) DISTRIBUTED BY (id)")
+    client.execute(f"INSERT INTO narrow SELECT n, '{LONG_TEXT}' FROM generate_series(1, {LOADED_ROWS}) n")
+    client.execute("DELETE FROM narrow WHERE id % 50 = 0")
+
+
+def load_into_packs(cluster: Cluster) -> None:
+    """Compaction is held, since it would write these segments again, each to a file of its own."""
+    (cluster.gates / "compact").touch()
+    all_have_begun = threading.Barrier(PARALLEL_LOADS)
+
+    def load(number: int) -> None:
+        with cluster.connect() as client, client.cursor().copy("COPY packed FROM STDIN") as copy:
+            all_have_begun.wait()
+            for row in range(LOADED_ROWS):
+                copy.write_row((number * LOADED_ROWS + row, LONG_TEXT))
+
+    def has_packs() -> bool:
+        with ThreadPoolExecutor(PARALLEL_LOADS) as pool:
+            list(pool.map(load, range(PARALLEL_LOADS)))
+        return any(cluster.dir.glob("**/*.pack"))
+
+    wait_until("a load makes a pack", has_packs)
+
+
 def save_system_columns(client: psycopg.Connection, release: Path) -> None:
     """A stored view finds the columns of a system view by position, so their order is a part of the format."""
     described = {view: client.execute(f"SELECT * FROM shardline.{view}").description or [] for view in SYSTEM_VIEWS}
@@ -143,6 +182,7 @@ def save_killed(cluster: Cluster, client: psycopg.Connection, release: Path) -> 
     cluster.launcher("add --nodes 1")
     client.execute("DRAIN NODE 'n4'")
     wait_until("a move is held", lambda: any(cluster.gates.glob("complete.*")))
+    load_into_packs(cluster)
     uncommitted = cluster.connect()
     uncommitted.execute("BEGIN; INSERT INTO ledger VALUES (0, 'never committed'); DELETE FROM every_type")
     client.execute("INSERT INTO ledger VALUES (101, 'a1', 'the last commit')")
@@ -151,7 +191,8 @@ def save_killed(cluster: Cluster, client: psycopg.Connection, release: Path) -> 
     cluster.kill()
     uncommitted.close()
     pack(cluster.dir, expected, release / "killed.tar.xz")
-    (cluster.gates / "complete").unlink()
+    for gate in ("complete", "compact"):
+        (cluster.gates / gate).unlink()
 
 
 def save_stopped(cluster: Cluster, release: Path) -> None:
@@ -185,6 +226,7 @@ def main() -> None:
             client = cluster.connect()
             for transaction in (HERE / "sample.sql").read_text(encoding="utf-8").split("\n\n"):
                 client.execute(transaction)
+            make_narrow_table(client)
             save_backup(cluster, client, release)
             if not arguments.backup_only:
                 (release / "formats").write_bytes(cluster.shardline("formats"))

@@ -55,9 +55,22 @@ One client made 600 INSERTs of one row into three nodes on one ext4 disk, on a b
 Where syncs cost nothing, it gains nothing. With 12 writers in memory-backed storage, a follower took 0.22 to 0.26 ms of CPU for a commit, against 0.24 to 0.32, in three alternating runs.
 An earlier pair, of which only the new build ran under a profiler, gave 0.28 against 0.25.
 
-The loads into 400 nodes were not repeated for this entry.
-
 `write_bytes` in `/proc/PID/io` *rose*, from 68 to 114 KiB, which first looked like a loss. It seems to count whole folios of the kernel's cache. The table has what reached the block layer.
+
+## Loads into 400 nodes
+
+Sixteen COPYs loaded 17 GB into 400 nodes on a quiet machine of 32 cores with one ext4 disk. The builds took turns. All 22 queries were right after every load. A star marks a run beside a process that took 16 cores.
+
+| | af6c95a7, with this log and packs | 2668466f |
+|---|---|---|
+| Load, s | 71.8, 71.4, 80.1, 79.0\*, 78.9, 82.0, 76.0, 81.9\* | 83.1, 77.4, 95.8, 116.3\* |
+| Files at the end | 4,508, 4,497, 7,771, 11,566\*, 11,401, 9,308, 5,403, 15,137\* | 139,895, 391,307, 430,701, 421,738\* |
+| Longest sync of the log, ms | 251, 326, 233, none logged\*, 319, 246, 274, 253\* | not logged |
+| Queries' CPU over DuckDB's straight afterwards, geometric mean | 4.15, 4.28, 4.33, 6.05\*, 5.52, 4.05, 4.80, 5.16\* | 4.31, 4.26, 4.97, 6.75\* |
+
+All eight passed, but so did all four of the old build, which fails on other machines. So the evidence for the fix is the longest sync: a third of a second, where 20 seconds had been seen and 8 make a voter count as down.
+We had expected less CPU too. A load and its queries took 2,350 to 2,550 core-seconds, against 1,843 to 2,499.
+On another machine, 5e4a89fa loaded once beside a full compilation, in 99.3 s, with 9,152 files and a longest sync of 257 ms.
 
 ## Tests
 

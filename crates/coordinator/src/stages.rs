@@ -202,4 +202,3 @@ impl Run {
         Planner::new(query, goal, context)
     }
 }
-

@@ -54,7 +54,9 @@ impl EarlyFilters {
             OnError::Keep
         });
         let drops_rows = has(&|it| match it {
-            Logical::Filter { input, .. } => any(input, &|it| matches!(it, Logical::Filter { .. } | Logical::Shared { .. })),
+            Logical::Filter { input, .. } => {
+                any(input, &|it| matches!(it, Logical::Filter { .. } | Logical::Shared { .. }))
+            }
             _ => matches!(it, Logical::Join { .. } | Logical::Aggregate { .. } | Logical::Window { .. }),
         });
         Self {
