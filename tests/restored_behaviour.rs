@@ -220,30 +220,88 @@ async fn a_views_constant_follows_a_rename() {
 }
 
 #[tokio::test]
-async fn a_rename_conflicts_with_a_new_view_whose_constant_has_the_old_name() {
+async fn a_rename_or_a_drop_conflicts_with_a_new_constant_that_has_the_old_name() {
     let cluster = Cluster::start(1).await;
     let (first, second) = tokio::join!(cluster.connect(1), cluster.connect(1));
-    for create in ["CREATE TABLE t (n int)", "CREATE VIEW t AS SELECT 1"] {
-        let (rename, view) = ("ALTER TABLE t RENAME TO u", "CREATE VIEW v AS SELECT 'T'::regclass::text");
-        for (slow, quick) in [(rename, view), (view, rename)] {
-            first
-                .run(&format!("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s; {create}"))
-                .await;
+    let losses = [
+        ("CREATE TABLE t (n int)", "ALTER TABLE t RENAME TO u"),
+        ("CREATE TABLE t (n int)", "DROP TABLE t"),
+        ("CREATE VIEW t AS SELECT 1", "ALTER TABLE t RENAME TO u"),
+        ("CREATE VIEW t AS SELECT 1", "DROP VIEW t"),
+        ("CREATE TABLE k (n int CONSTRAINT t UNIQUE)", "ALTER TABLE k RENAME CONSTRAINT t TO u"),
+    ];
+    let definitions = [
+        "CREATE VIEW v AS SELECT 'T'::regclass::text",
+        "CREATE TABLE v (a text DEFAULT 'T'::regclass::text)",
+        "ALTER TABLE log ADD CHECK (a <> 'T'::regclass::text)",
+        "CREATE POLICY p ON log USING (a = 'T'::regclass::text)",
+    ];
+    for ((create, loss), definition) in itertools::iproduct!(losses, definitions) {
+        for (slow, quick) in [(loss, definition), (definition, loss)] {
+            first.run("DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; SET search_path = s").await;
+            first.run(&format!("CREATE TABLE log (a text); {create}")).await;
             first.run(&format!("BEGIN; {slow}")).await;
             second.run(&format!("SET search_path = s; {quick}")).await;
-            assert_eq!(answer(&first, "COMMIT").await, "40001", "{create}; {slow}");
+            assert_eq!(answer(&first, "COMMIT").await, "40001", "{create}; {slow}; {quick}");
         }
     }
 }
 
 #[tokio::test]
 async fn a_defaults_constant_follows_a_rename() {
-    let cluster = Cluster::start(1).await;
-    let client = cluster.connect(1).await;
-    client.run("CREATE TABLE t (n int); CREATE TABLE log (name text DEFAULT 't'::regclass::text)").await;
-    client.run("ALTER TABLE t RENAME TO u; CREATE TABLE t (n int)").await;
-    let name = client.row("INSERT INTO log DEFAULT VALUES RETURNING name").await;
-    crate::known_bug::shows("a default's regclass constant follows a rename", name == "u");
+    let setup = "CREATE SCHEMA s; CREATE TABLE t (n int); CREATE TABLE s.t (n int); CREATE SEQUENCE q; SET search_path = s, public;
+        CREATE TABLE log (name text DEFAULT 't'::regclass::text, own text DEFAULT 'log'::regclass::text, later text);
+        CREATE TABLE z (n serial PRIMARY KEY); CREATE VIEW w AS TABLE z;
+        ALTER TABLE log ALTER later SET DEFAULT concat_ws(',', 'w'::regclass, 'z_pkey'::regclass, nextval('q'::regclass));
+        ALTER TABLE t RENAME TO u; CREATE TABLE t (n int); ALTER TABLE log RENAME TO book; ALTER VIEW w RENAME TO x";
+    let insert = "INSERT INTO s.book DEFAULT VALUES RETURNING concat_ws(' ', name, own, later)";
+    let expected = [
+        (insert, "s.u s.book s.x,s.z_pkey,1"),
+        ("ALTER TABLE s.u SET SCHEMA public; ALTER VIEW s.x SET SCHEMA public; ALTER SEQUENCE q RENAME TO r", ""),
+        ("ALTER TABLE s.z RENAME CONSTRAINT z_pkey TO k", ""),
+        (insert, "u s.book x,s.k,2"),
+        (
+            "CREATE TEMP TABLE a (n int); CREATE TEMP TABLE b (name text DEFAULT 'a'::regclass::text || 'u'::regclass)",
+            "",
+        ),
+        ("ALTER TABLE a RENAME TO c; ALTER TABLE u RENAME TO v; INSERT INTO b DEFAULT VALUES RETURNING name", "cv"),
+        ("ALTER TABLE t ADD name text DEFAULT 'c'::regclass::text", "0A000"),
+    ];
+    both_answer(setup, &expected).await;
+}
+
+#[tokio::test]
+async fn the_constants_of_checks_and_policies_follow_a_rename() {
+    let setup = "CREATE TABLE log (name text CHECK (name <> 'pg_class'::regclass::text)); CREATE TABLE t (n int);
+        CREATE TABLE k (n int); INSERT INTO log VALUES ('t'), ('u'); ALTER TABLE log ADD CHECK (name <> 'k'::regclass::text);
+        CREATE ROLE reader; GRANT SELECT ON log TO reader; ALTER TABLE log ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY p ON log USING (name = regclass 't'::text); ALTER TABLE t RENAME TO u; CREATE TABLE t (n int);
+        ALTER TABLE k RENAME TO l; CREATE TABLE k (n int)";
+    let expected = [
+        ("INSERT INTO log VALUES ('l')", "23514"),
+        ("INSERT INTO log VALUES ('k')", ""),
+        ("SET ROLE reader; TABLE log", "u"),
+    ];
+    both_answer(setup, &expected).await;
+}
+
+#[tokio::test]
+async fn what_a_constant_names_is_dropped_only_with_cascade() {
+    let setup = "CREATE TABLE t (n int); CREATE VIEW v AS SELECT 't'::regclass::text AS a; CREATE VIEW w AS TABLE v;
+        CREATE TABLE k (n int CONSTRAINT key UNIQUE); CREATE TABLE whole (n int) PARTITION BY LIST (n); CREATE TABLE part (n int);
+        CREATE TABLE log (a text DEFAULT 'w'::regclass::text CHECK (a <> 'key'::regclass::text), b text DEFAULT 'part'::regclass::text)";
+    let expected = [
+        ("DROP TABLE t", "2BP01"),
+        ("DROP VIEW w", "2BP01"),
+        ("ALTER TABLE k DROP CONSTRAINT key", "2BP01"),
+        ("ALTER TABLE whole ATTACH PARTITION part DEFAULT", ""),
+        ("DROP TABLE whole", "2BP01"),
+        ("ALTER TABLE whole DETACH PARTITION part; DROP TABLE whole", ""),
+        ("DROP TABLE t, k CASCADE", ""),
+        ("SELECT count(*) FROM pg_class WHERE relname IN ('v', 'w')", "0"),
+        ("INSERT INTO log (a) VALUES (DEFAULT), ('key') RETURNING concat(a, b)", "part keypart"),
+    ];
+    both_answer(setup, &expected).await;
 }
 
 #[tokio::test]

@@ -17,9 +17,9 @@ A new view spells each constant in one way, so the catalog can find it without r
 | Store the table's id beside the text | Views and keys have no id, `ATTACH` and `DETACH` change a table's, and dumps and backups would each have to print the present name |
 | Rewrite the text | Chosen. Dumps, backups and views of earlier releases need nothing |
 
-**Left open.** Constants in defaults, checks and policies still go by name (`a_defaults_constant_follows_a_rename`), since finding them would make each rename read every table.
-A rename of a key or of a column's sequence does not conflict with a concurrent view.
+**Left open,** until [2940](2940-a-defaults-constant-followed-no-rename.md): constants in defaults, checks and policies went by name.
+A rename of a key or of a column's sequence did not conflict with a concurrent view.
 
-**Tests.** `a_views_constant_follows_a_rename` and `a_rename_conflicts_with_a_new_view_whose_constant_has_the_old_name` in [restored_behaviour.rs](../../tests/restored_behaviour.rs).
+**Tests.** `a_views_constant_follows_a_rename` and `a_rename_or_a_drop_conflicts_with_a_new_constant_that_has_the_old_name` in [restored_behaviour.rs](../../tests/restored_behaviour.rs).
 
 **Cost.** Renaming a table reads all views, as dropping one does, and parses those that have a quote.

@@ -221,6 +221,8 @@ pub enum Premise {
     SameActions(TableId),
     /// No view whose text contains one of these has been made or replaced.
     NoViewQuotes(Vec<String>),
+    /// As `NoViewQuotes`, and no default, check or policy has come to contain one.
+    NothingQuotes(Vec<String>),
 }
 
 /// One step in moving or repairing replicas.

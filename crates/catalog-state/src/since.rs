@@ -129,6 +129,7 @@ impl Premise {
             Self::NotDropped(_) | Self::SameUsers(_) => V3,
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
+            Self::NothingQuotes(_) => ClusterVersion::V7,
         }
     }
 }

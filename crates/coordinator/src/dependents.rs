@@ -18,7 +18,10 @@ pub fn changes(snapshot: &Snapshot, dependents: Dependents, loses_sources: bool)
     let Dependents { views, sequences, tables, released } = dependents;
     let may_pass_over = loses_sources && snapshot.cluster_version() >= ClusterVersion::V2;
     let views = views.into_iter().map(|name| match snapshot.view(&name) {
-        Some(view) if may_pass_over => Change::DropDependent { name, text: TextDigest::of(&view) },
+        // One that only names what goes has lost no source.
+        Some(view) if may_pass_over && sql::constants::in_view(&view).is_empty() => {
+            Change::DropDependent { name, text: TextDigest::of(&view) }
+        }
         _ => Change::DropView(name),
     });
     let altered = tables.into_values().flat_map(|(old, mut new)| {

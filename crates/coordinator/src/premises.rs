@@ -3,8 +3,11 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use catalog::{Change, Premise, Snapshot};
-use model::{ClusterVersion, Table, TableId};
+use model::{ClusterVersion, FullName, Table, TableId, dependencies::Mention, temporary::is_temporary};
 use shards::Written;
+
+/// A commit that takes more names away conflicts with any new constant that names something in their schemas.
+const MOST_LISTED_NAMES: usize = 64;
 
 /// `snapshot` is without the transaction's own changes.
 ///
@@ -55,7 +58,7 @@ pub fn of(
         }
     }
     premises.extend(of_types_and_sequences(snapshot, changes));
-    premises.extend(of_constants(snapshot, cluster_version, changes));
+    premises.extend(of_lost_names(snapshot, cluster_version, changes));
     // Also the views that are read through others: two replacements far apart can close a cycle.
     let mut reached = BTreeSet::new();
     while let Some(view) = views.pop() {
@@ -78,7 +81,8 @@ pub fn of(
             premises.insert(Premise::NotTruncated(table.id));
         }
     }
-    premises.into_iter().map(|premise| Change::Require { premise, since: snapshot.version() }).collect()
+    let required = premises.into_iter().map(|premise| Change::Require { premise, since: snapshot.version() });
+    required.chain(of_new_constants(snapshot, changes)).collect()
 }
 
 /// One transaction must not drop a type or a named sequence while another starts to use it.
@@ -98,29 +102,58 @@ fn of_types_and_sequences(snapshot: &Snapshot, changes: &[Change]) -> Vec<Premis
     kept.chain((!dropped.is_empty()).then(|| Premise::SameUsers(Vec::from_iter(dropped)))).collect()
 }
 
-/// One transaction must not rename a relation while another makes a view that names it in a constant.
-fn of_constants(snapshot: &Snapshot, cluster_version: ClusterVersion, changes: &[Change]) -> Vec<Premise> {
-    let (mut premises, mut old_names) = (Vec::new(), Vec::new());
-    for at in 0..changes.len() {
-        match &changes[at..] {
-            [Change::CreateView { view, .. }, ..] => {
-                for name in sql::relations_in_constants(view) {
-                    premises.extend(snapshot.table(&name).map(|table| Premise::NotRenamed(table.id)));
-                    premises.extend(snapshot.view(&name).map(|_| Premise::SameView(name)));
-                }
-            }
-            [Change::AlterTable(new), ..] => {
-                let old = snapshot.table_by_origin(new.origin).map(|old| old.full_name());
-                old_names.extend(old.filter(|old| !new.is_called(old)));
-            }
-            [Change::ExpectView(old), Change::CreateView { replace: false, .. }, Change::DropView(_), ..] => {
-                old_names.push(old.name.clone())
+/// What a definition comes to name in a constant must keep that name until the commit.
+fn of_new_constants(snapshot: &Snapshot, changes: &[Change]) -> Vec<Change> {
+    let (mut names, since) = (BTreeSet::new(), snapshot.version());
+    for change in changes {
+        match change {
+            Change::CreateView { view, .. } => names.extend(sql::constants::in_view(view)),
+            Change::CreateTable(new) | Change::AlterTable(new) | Change::ReplaceTable { new, .. }
+                if new.properties.may_name_relations() =>
+            {
+                let before = snapshot.table_by_origin(new.origin).map(|old| sql::constants::in_table(&old));
+                names.extend(&sql::constants::in_table(new) - &before.unwrap_or_default());
             }
             _ => {}
         }
     }
-    if !old_names.is_empty() && cluster_version >= ClusterVersion::V6 {
-        premises.push(Premise::NoViewQuotes(old_names.iter().map(sql::relation_constant).collect()));
+    let keeping = |name: FullName| match snapshot.table(&name) {
+        Some(table) => {
+            let kept = (snapshot.cluster_version() >= ClusterVersion::V3).then_some(Premise::NotDropped(table.origin));
+            Vec::from_iter(
+                kept.into_iter()
+                    .chain([Premise::NotRenamed(table.id)])
+                    .map(|premise| Change::Require { premise, since }),
+            )
+        }
+        None if snapshot.view(&name).is_some() => vec![Change::Require { premise: Premise::SameView(name), since }],
+        None => snapshot.tables_mentioning(Mention::Part(name)).map(Change::ExpectToDrop).collect(),
+    };
+    names.into_iter().flat_map(keeping).collect()
+}
+
+/// No definition may have come to name in a constant what the transaction renames or drops.
+fn of_lost_names(snapshot: &Snapshot, cluster_version: ClusterVersion, changes: &[Change]) -> Option<Premise> {
+    let mut names = BTreeSet::new();
+    for change in changes {
+        match change {
+            Change::AlterTable(new) | Change::ReplaceTable { new, .. } => {
+                let old = snapshot.table_by_origin(new.origin);
+                names.extend(old.iter().flat_map(|old| &old.relation_names() - &new.relation_names()));
+            }
+            Change::DropTable(id) => names.extend(snapshot.table_by_id(*id).iter().flat_map(|it| it.relation_names())),
+            Change::DropView(name) | Change::DropDependent { name, .. } => drop(names.insert(name.clone())),
+            _ => {}
+        }
     }
-    premises
+    names.retain(|name| !is_temporary(&name.schema));
+    let texts = match names.len() {
+        0 => return None,
+        1..=MOST_LISTED_NAMES => names.iter().map(sql::constants::spelling).collect(),
+        _ => Vec::from_iter(BTreeSet::from_iter(names.iter().map(|name| sql::constants::beginning(&name.schema)))),
+    };
+    match cluster_version {
+        version if version >= ClusterVersion::V7 => Some(Premise::NothingQuotes(texts)),
+        version => (version >= ClusterVersion::V6).then_some(Premise::NoViewQuotes(texts)),
+    }
 }

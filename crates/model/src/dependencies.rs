@@ -1,11 +1,11 @@
 //! What one definition needs of another. Statements consult it when they are bound, and the catalog again when they commit.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{FullName, KeyKind, SequenceId, Table, TableId, UniqueKey};
+use crate::{Formula, FullName, KeyKind, Properties, SequenceId, Table, TableId, UniqueKey};
 
 /// Tables and types go by their origins. The relations that a view reads are in `View::sources`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -27,6 +27,39 @@ pub enum Dependent {
     Check(String),
     Policy(String),
     ForeignKey(String),
+}
+
+/// False if the SQL surely has no constant of type `regclass`. One takes a cast, or a function whose name begins with `pg_`.
+pub fn may_name_relations(sql: &str) -> bool {
+    let has = |word: &&str| sql.as_bytes().windows(word.len()).any(|it| it.eq_ignore_ascii_case(word.as_bytes()));
+    sql.contains(['\'', '$']) && ["regclass", "pg_"].iter().any(has)
+}
+
+impl Properties {
+    /// Its defaults, and the conditions of its checks and policies.
+    pub fn formulas(&self) -> impl Iterator<Item = (Dependent, &Formula)> {
+        let defaults = self.defaults.iter().map(|(&at, formula)| (Dependent::Default(at), formula));
+        let checks = self.checks.iter().map(|(name, it)| (Dependent::Check(name.clone()), &it.condition));
+        let policies = self.row_security.iter().flat_map(|security| &security.policies);
+        let conditions = policies
+            .flat_map(|(name, policy)| policy.conditions().map(|it| (Dependent::Policy(name.clone()), &it.condition)));
+        defaults.chain(checks).chain(conditions)
+    }
+
+    pub fn formulas_mut(&mut self) -> impl Iterator<Item = &mut Formula> {
+        let policies = self.row_security.iter_mut().flat_map(|it| Arc::make_mut(it).policies.values_mut());
+        let conditions = policies.flat_map(|policy| policy.using.iter_mut().chain(&mut policy.with_check));
+        self.defaults.values_mut().chain(self.checks.values_mut().chain(conditions).map(|it| &mut it.condition))
+    }
+
+    /// See `may_name_relations`. A default's sequence goes by its id, so the constant with its name does not count.
+    pub fn may_name_relations(&self) -> bool {
+        self.formulas().any(|(part, Formula { sql, .. })| {
+            let only_draws = matches!(part, Dependent::Default(at) if self.drawn_from.contains_key(&at))
+                && sql.matches(['\'', '$']).count() == 2;
+            !only_draws && may_name_relations(sql)
+        })
+    }
 }
 
 /// What the catalog can find a table by, besides its own name and ids.
@@ -133,6 +166,13 @@ impl Table {
         let others = self.needs().map(|needed| needed.origin()).chain(self.properties.owned_sequences.keys().copied());
         let others = others.filter(|origin| *origin != self.origin).map(Mention::Other);
         parts.map(|name| Mention::Part(FullName::new(&self.schema, &name))).chain(others).collect()
+    }
+
+    /// All that a `regclass` constant can mean of it: itself, its keys, its index hints and its columns' sequences.
+    pub fn relation_names(&self) -> BTreeSet<FullName> {
+        let own = self.properties.labels.is_none().then(|| self.name.clone());
+        let all = own.into_iter().chain(self.relation_parts()).chain(self.properties.indexes.keys().cloned());
+        all.map(|name| FullName::new(&self.schema, &name)).collect()
     }
 
     /// The names of its keys and of its columns' sequences, which no table or view of its schema may have.

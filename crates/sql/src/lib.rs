@@ -17,8 +17,9 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
+pub use bind::constants;
 pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, partition_condition, signed_number};
-pub use bind::{any_change_within, follow_recipe, relation_constant, relations_in_constants};
+pub use bind::{any_change_within, follow_recipe};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
 pub use parse::{

@@ -45,6 +45,11 @@ pub trait Schema {
         Box::new(self.tables().filter(move |table| table.mentions().contains(&mention)))
     }
 
+    /// Those that may name relations in constants, other sessions' temporary tables too.
+    fn tables_with_constants(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.tables().filter(|table| table.properties.may_name_relations()))
+    }
+
     /// False until all nodes' builds can store `Properties::needs`. Until then `tables_mentioning` reads all tables.
     fn records_needs(&self) -> bool {
         false

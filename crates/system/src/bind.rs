@@ -191,6 +191,10 @@ impl Schema for Visible<'_> {
         Box::new(self.facts.view.snapshot.tables_mentioning(mention))
     }
 
+    fn tables_with_constants(&self) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
+        Box::new(self.facts.view.snapshot.tables_with_constants())
+    }
+
     fn version(&self) -> Option<model::Version> {
         Some(self.facts.view.snapshot.version())
     }

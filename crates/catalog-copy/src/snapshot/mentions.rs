@@ -1,25 +1,42 @@
 //! Finding tables by the names of their parts, and by what they need.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, io, sync::Arc};
 
-use catalog_state::state::objects::Kind;
+use catalog_state::state::{
+    objects::{Kind, Objects},
+    rows::FrozenRows,
+};
 use itertools::Either;
-use model::{ClusterVersion, Table, dependencies::Mention, interrupt};
+use model::{ClusterVersion, Table, TableId, dependencies::Mention, interrupt};
 
 use super::Snapshot;
 
 impl Snapshot {
     /// Among those that need another, it also finds the tables of stages and of other sessions.
     pub fn tables_mentioning(&self, mention: Mention) -> impl Iterator<Item = Arc<Table>> {
-        let candidates = if self.cluster_version() >= ClusterVersion::V4 {
-            let origins = self.read(|objects| objects.mentioning(&mention));
-            Either::Left(origins.into_iter().filter_map(|origin| self.table_by_origin(origin)))
-        } else {
-            Either::Right(self.all(Kind::Table).filter_map(|(_, object)| object.into_table()))
-        };
-        candidates.inspect(|_| interrupt::poll()).filter(move |table| {
+        let wanted = mention.clone();
+        self.indexed_since(ClusterVersion::V4, move |objects| objects.mentioning(&wanted)).filter(move |table| {
             table.mentions().contains(&mention)
                 && (matches!(mention, Mention::Other(_)) || self.shows(&table.full_name()))
         })
+    }
+
+    /// Those that may name relations in constants, also of stages and of other sessions.
+    pub fn tables_with_constants(&self) -> impl Iterator<Item = Arc<Table>> {
+        self.indexed_since(ClusterVersion::V7, |objects| objects.with_constants())
+            .filter(|table| table.properties.may_name_relations())
+    }
+
+    /// The tables that an index gives, or all of them if the cluster does not have it yet.
+    fn indexed_since<F>(&self, version: ClusterVersion, look_up: F) -> impl Iterator<Item = Arc<Table>> + use<'_, F>
+    where
+        F: FnOnce(Objects<FrozenRows>) -> io::Result<BTreeSet<TableId>>,
+    {
+        let tables = if self.cluster_version() >= version {
+            Either::Left(self.read(look_up).into_iter().filter_map(|origin| self.table_by_origin(origin)))
+        } else {
+            Either::Right(self.all(Kind::Table).filter_map(|(_, object)| object.into_table()))
+        };
+        tables.inspect(|_| interrupt::poll())
     }
 }

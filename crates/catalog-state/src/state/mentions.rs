@@ -1,10 +1,11 @@
-//! The index that finds tables by the names of their parts, and by what they need: see `model::dependencies::Mention`.
+//! The indexes that find tables by the names of their parts, by what they need (`model::dependencies::Mention`), and by
+//! their having constants.
 //!
-//! It follows from the definitions. It is built in the step that takes the cluster to version 4, and kept from then on.
+//! They follow from the definitions. Each is built in the step that takes the cluster to its version, and kept from then on.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use model::{Table, TableId, Version, dependencies::Mention};
+use model::{ClusterVersion, Table, Version, dependencies::Mention};
 
 use super::{
     objects::{self, Kind, NEWEST, Object, ObjectKey, Overlay},
@@ -13,7 +14,6 @@ use super::{
 
 /// A table before and after a commit.
 pub(super) struct Changed {
-    pub origin: TableId,
     pub old: Option<Arc<Table>>,
     pub new: Option<Arc<Table>>,
 }
@@ -26,7 +26,7 @@ impl Changed {
         });
         origins.map(move |origin| {
             let old = Overlay::default().over(rows, NEWEST).table_by_origin(origin)?;
-            Ok(Self { origin, old, new: draft.over(rows, NEWEST).table_by_origin(origin)? })
+            Ok(Self { old, new: draft.over(rows, NEWEST).table_by_origin(origin)? })
         })
     }
 
@@ -36,27 +36,40 @@ impl Changed {
     }
 }
 
-pub(super) fn follow(rows: &Rows, draft: &mut Overlay) -> io::Result<()> {
+/// The table's entries in a cluster of this version.
+fn entries(table: Option<&Arc<Table>>, version: ClusterVersion) -> Vec<ObjectKey> {
+    let Some(table) = table.filter(|_| version >= ClusterVersion::V4) else { return Vec::new() };
+    let has_constants = version >= ClusterVersion::V7 && table.properties.may_name_relations();
+    let mentions = table.mentions().into_iter().map(|mention| ObjectKey::Mention(mention, table.origin));
+    mentions.chain(has_constants.then_some(ObjectKey::WithConstants(table.origin))).collect()
+}
+
+fn missing_from<'a>(others: &'a [ObjectKey], keys: &'a [ObjectKey]) -> impl Iterator<Item = ObjectKey> + 'a {
+    let others = BTreeSet::from_iter(others.iter().map(ObjectKey::encoded));
+    keys.iter().filter(move |key| !others.contains(&key.encoded())).cloned()
+}
+
+pub(super) fn follow(rows: &Rows, draft: &mut Overlay, cluster: ClusterVersion) -> io::Result<()> {
     let (mut removed, mut added) = (Vec::new(), Vec::new());
     for changed in Changed::all(rows, draft) {
         let changed = changed?;
-        let ([old, new], key) = (changed.mentions(), |it: &Mention| ObjectKey::Mention(it.clone(), changed.origin));
-        removed.extend(old.difference(&new).map(key));
-        added.extend(new.difference(&old).map(key));
+        let [old, new] = [&changed.old, &changed.new].map(|table| entries(table.as_ref(), cluster));
+        removed.extend(missing_from(&new, &old));
+        added.extend(missing_from(&old, &new));
     }
     removed.into_iter().for_each(|key| draft.remove(key));
     added.into_iter().for_each(|key| draft.put(key, Object::Flag));
     Ok(())
 }
 
-/// It holds one table in memory at a time.
-pub(super) fn build(rows: &mut Rows, version: Version) -> io::Result<()> {
+/// Adds the entries that come with a rise of the cluster version. It holds one table in memory at a time.
+pub(super) fn build(rows: &mut Rows, version: Version, [from, to]: [ClusterVersion; 2]) -> io::Result<()> {
     let mut last = None;
     while let Some((key, Object::Table(table))) =
         Overlay::default().over(rows, NEWEST).next(Kind::Table, last.as_ref())?
     {
-        for mention in table.mentions() {
-            objects::write(rows, (ObjectKey::Mention(mention, table.origin), version, Some(Object::Flag)))?;
+        for key in missing_from(&entries(Some(&table), from), &entries(Some(&table), to)) {
+            objects::write(rows, (key, version, Some(Object::Flag)))?;
         }
         last = Some(key);
     }

@@ -251,11 +251,11 @@ impl State {
         }
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
-        if draft.cluster_version(&self.records) >= Some(&ClusterVersion::V4) {
-            if self.cluster_version() < ClusterVersion::V4 {
-                mentions::build(rows, version)?;
+        if let Some(&cluster) = draft.cluster_version(&self.records).filter(|it| **it >= ClusterVersion::V4) {
+            if self.cluster_version() < cluster {
+                mentions::build(rows, version, [self.cluster_version(), cluster])?;
             }
-            mentions::follow(rows, &mut draft.objects)?;
+            mentions::follow(rows, &mut draft.objects, cluster)?;
         }
         self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;

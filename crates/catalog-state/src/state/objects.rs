@@ -55,6 +55,8 @@ pub enum ObjectKey {
     /// An index: there if the table with this origin has the mention.
     Mention(Mention, TableId),
     PartitionEvents(TableId),
+    /// An index: there if the table with this origin may name relations in constants.
+    WithConstants(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,11 +113,12 @@ pub enum Kind {
     Recipe = 45,
     Mention = 48,
     PartitionEvents = 56,
+    WithConstants = 57,
 }
 
 impl ObjectKey {
     /// Sorts as the ids and names do, and is the prefix of no other key's.
-    fn encoded(&self) -> Vec<u8> {
+    pub(super) fn encoded(&self) -> Vec<u8> {
         let with_id = |kind: Kind, id: &TableId| [&[kind as u8][..], &id.0.to_be_bytes()].concat();
         match self {
             Self::Table(id) => with_id(Kind::Table, id),
@@ -126,6 +129,7 @@ impl ObjectKey {
             Self::Definition(id) => with_id(Kind::Definition, id),
             Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
+            Self::WithConstants(id) => with_id(Kind::WithConstants, id),
             Self::DerivingPaused => vec![Kind::DerivingPaused as u8],
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
@@ -364,10 +368,21 @@ impl<R: ReadRows> Objects<'_, R> {
 
     /// The origins of the tables that may have the mention: those in the index, and all in the overlay, which that does not cover.
     pub fn mentioning(&self, mention: &Mention) -> io::Result<BTreeSet<TableId>> {
+        self.indexed_tables(&mention_prefix(mention))
+    }
+
+    /// As `mentioning`, for the tables that may name relations in constants.
+    pub fn with_constants(&self) -> io::Result<BTreeSet<TableId>> {
+        self.indexed_tables(&[Kind::WithConstants as u8])
+    }
+
+    fn indexed_tables(&self, prefix: &[u8]) -> io::Result<BTreeSet<TableId>> {
         let changed = self.overlay.0.range(vec![Kind::Table as u8]..vec![Kind::Table as u8 + 1]);
         let mut origins = BTreeSet::from_iter(changed.filter_map(|(_, it)| Some(it.1.clone()?.into_table()?.origin)));
-        let (prefix, mut start) = (mention_prefix(mention), mention_prefix(mention));
-        while let Some((key @ ObjectKey::Mention(_, origin), _)) = self.next_stored(&prefix, &start)? {
+        let mut start = prefix.to_vec();
+        while let Some((key @ (ObjectKey::Mention(_, origin) | ObjectKey::WithConstants(origin)), _)) =
+            self.next_stored(prefix, &start)?
+        {
             origins.insert(origin);
             start = past(&key);
         }

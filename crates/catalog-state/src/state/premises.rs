@@ -1,6 +1,9 @@
 //! Whether what a transaction counted on is still so at its commit.
 
-use model::{Table, TableId, Version, View, dependencies::Mention};
+use model::{
+    Properties, Table, TableId, Version, View,
+    dependencies::{Mention, may_name_relations},
+};
 
 use super::{
     Fault,
@@ -31,6 +34,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::NoViewQuotes(texts) => {
             return check_views(rows, since, |view| texts.iter().any(|text| view.sql.contains(text)));
         }
+        Premise::NothingQuotes(texts) => return check_constants(rows, texts, since),
         Premise::NotDropped(origin) if Overlay::default().over(rows, NEWEST).table_by_origin(*origin)?.is_none() => {
             return Err(conflict("a type or a sequence that is used here was dropped by another statement").into());
         }
@@ -62,7 +66,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             | Premise::NotDropped(_)
             | Premise::SameUsers(_)
             | Premise::SameActions(_)
-            | Premise::NoViewQuotes(_),
+            | Premise::NoViewQuotes(_)
+            | Premise::NothingQuotes(_),
             _,
         ) => {
             unreachable!("these have no one key")
@@ -112,6 +117,25 @@ fn check_views(rows: &Rows, since: Version, is_meant: impl Fn(&View) -> bool) ->
         }
     }
     Ok(())
+}
+
+fn check_constants(rows: &Rows, texts: &[String], since: Version) -> Result<(), Fault> {
+    let is_quoted = |sql: &str| may_name_relations(sql) && texts.iter().any(|text| sql.contains(text));
+    let quoting = |properties: &Properties| {
+        Vec::from_iter(properties.formulas().map(|(_, it)| it.sql.clone()).filter(|sql| is_quoted(sql)))
+    };
+    let unchanged = Overlay::default();
+    let (now, then) = (unchanged.over(rows, NEWEST), unchanged.over(rows, since));
+    for origin in now.with_constants()? {
+        let Some(table) = now.table_by_origin(origin)? else { continue };
+        let before = then.table_by_origin(origin)?.map(|old| quoting(&old.properties)).unwrap_or_default();
+        let after = quoting(&table.properties);
+        if !after.is_empty() && after != before {
+            let message = format!("table \"{}\" has come to name what is renamed or dropped", table.full_name());
+            return Err(conflict(&message).into());
+        }
+    }
+    check_views(rows, since, |view| is_quoted(&view.sql) || !quoting(&view.properties).is_empty())
 }
 
 /// From cluster version 4 on, a view that reads a partition counts as a reader of its parent.

@@ -18,10 +18,11 @@ mod resolve;
 mod statements;
 mod write;
 
-pub use define::{follow_recipe, free_name, relation_constant, relations_in_constants};
+pub use define::{follow_recipe, free_name};
 pub use describe::{default_as_written_now, definition, grouped_keys, portable_formula, portable_view};
 use expression::Environment;
 use model::{Error, Result, SYSTEM_SCHEMAS, SqlState};
+pub use query::constants;
 pub use query::{AGGREGATES, WINDOW_FUNCTIONS, column_name, signed_number};
 pub use resolve::{
     Found as FoundSequence, action_text, bound_text, condition as partition_condition, positions_in_parent,

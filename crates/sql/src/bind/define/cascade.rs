@@ -7,14 +7,20 @@ use std::{
 
 use itertools::Itertools;
 use model::{
-    Error, FullName, Result, SqlState, Table, TableId, View, ViewSource,
+    Error, Formula, FullName, Result, SqlState, Table, TableId, View, ViewSource,
     dependencies::{Dependent, Mention, Needed},
     interrupt,
     policy::RowSecurity,
 };
 
 use super::DefinitionBinder;
-use crate::{Dependents, bind::resolve::as_table};
+use crate::{
+    Dependents,
+    bind::{
+        constants::{self, Text},
+        resolve::as_table,
+    },
+};
 
 /// What a statement, or one action of an ALTER TABLE, takes away.
 #[derive(Default)]
@@ -28,17 +34,26 @@ pub struct Removal {
     /// Those that use a column which goes.
     pub readers: Vec<FullName>,
     pub takes_a_type: bool,
+    /// Another relation takes the place of the one that goes, as in an ATTACH, and so its constants.
+    pub keeps_names: bool,
+    /// Of the relations that go, as far as that is known yet.
+    pub names: BTreeSet<FullName>,
 }
 
 impl Removal {
     pub fn of(what: String, cascades: bool, tables: &[Arc<Table>], views: Vec<FullName>) -> Self {
         let takes_a_type = tables.iter().any(|table| table.properties.labels.is_some());
         let tables = tables.iter().map(|table| (table.origin, (table.clone(), None))).collect();
-        Self { what, cascades, tables, views, readers: Vec::new(), takes_a_type }
+        Self { what, cascades, tables, views, takes_a_type, ..Self::default() }
     }
 
     fn takes(&self, needed: &Needed) -> bool {
         self.tables.get(&needed.origin()).is_some_and(|(old, new)| needed.is_lost(old, new.as_ref()))
+    }
+
+    fn note_names(&mut self, names: impl IntoIterator<Item = FullName>) {
+        let is_lost = !self.keeps_names;
+        self.names.extend(names.into_iter().filter(|_| is_lost));
     }
 
     fn allow(&self, dependent: impl std::fmt::Display) -> Result<()> {
@@ -59,6 +74,9 @@ impl DefinitionBinder<'_, '_> {
             removal.tables.insert(sequence.origin, (sequence.clone(), None));
             dependents.sequences.push(sequence);
         }
+        let left = |new: &Option<Table>| new.as_ref().map(Table::relation_names).unwrap_or_default();
+        let names = removal.tables.values().flat_map(|(old, new)| &old.relation_names() - &left(new));
+        removal.note_names(names.chain(removal.views.clone()).collect_vec());
         self.cascade_to_views(removal, &mut dependents.views)?;
         self.check_policies_of_partitions(removal, &dependents.views)?;
         let mut users = BTreeSet::from_iter(removal.tables.keys().copied());
@@ -66,6 +84,9 @@ impl DefinitionBinder<'_, '_> {
             let others =
                 removal.tables.keys().flat_map(|&origin| self.schema.tables_mentioning(Mention::Other(origin)));
             users.extend(others.map(|user| user.origin));
+        }
+        if !removal.names.is_empty() {
+            users.extend(self.schema.tables_with_constants().map(|table| table.origin));
         }
         // An older cluster has no index, and the index lacks the types that older definitions name in their texts.
         if !self.schema.records_needs() || removal.takes_a_type {
@@ -87,14 +108,15 @@ impl DefinitionBinder<'_, '_> {
         Ok(())
     }
 
-    /// A partition that stays keeps the policies that it was attached with, and so needs their types.
+    /// A partition that stays keeps the policies that it was attached with, and so needs their types and relations.
     fn check_policies_of_partitions(&self, removal: &Removal, dropped: &[FullName]) -> Result<()> {
-        let views = removal.takes_a_type.then(|| self.schema.views()).into_iter().flatten();
+        let views =
+            (removal.takes_a_type || !removal.names.is_empty()).then(|| self.schema.views()).into_iter().flatten();
         let stays = |view: &Arc<View>| !removal.views.contains(&view.name) && !dropped.contains(&view.name);
         for view in views.inspect(|_| interrupt::poll()).filter(|it| it.properties.row_security.is_some() && stays(it))
         {
             if self.without_dependents(&as_table(&view), removal)?.is_some() {
-                return Err(Error::unsupported("dropping a type together with a partition's own policy")
+                return Err(Error::unsupported("dropping what a partition's own policy needs")
                     .with_hint(format!("Drop that policy of {} first.", view.name)));
             }
         }
@@ -102,7 +124,7 @@ impl DefinitionBinder<'_, '_> {
     }
 
     /// Adds the views, materialized or not, that need what goes, directly or not. Each comes after something that it reads.
-    fn cascade_to_views(&self, removal: &Removal, views: &mut Vec<FullName>) -> Result<()> {
+    fn cascade_to_views(&self, removal: &mut Removal, views: &mut Vec<FullName>) -> Result<()> {
         let dropped = || removal.tables.values().filter(|(_, new)| new.is_none()).map(|(old, _)| old);
         let mut origins: BTreeSet<_> = dropped().filter(|it| it.properties.is_of_table()).map(|it| it.origin).collect();
         let offered = removal.tables.values().map(|(old, _)| Needed::by_views(old));
@@ -110,18 +132,22 @@ impl DefinitionBinder<'_, '_> {
         let mut gone: BTreeSet<_> = dropped().map(|table| table.full_name()).collect();
         gone.extend(removal.views.iter().chain(&*views).cloned());
         let mut may_be_more = origins.len() + lost.len() + removal.views.len() + removal.readers.len() > 0;
+        may_be_more |= !removal.names.is_empty();
         while may_be_more {
             let goes = |it: &ViewSource| it.table.map_or_else(|| gone.contains(&it.name), |it| origins.contains(&it));
             let depends = |view: &Arc<View>| {
                 view.sources.iter().any(goes)
                     || removal.readers.contains(&view.name)
                     || self.view_needs_any(view, &lost)
+                    || view.properties.partition_bound.is_none()
+                        && !constants::in_view(view).is_disjoint(&removal.names)
             };
             let others = self.schema.views().inspect(|_| interrupt::poll()).filter(|view| !gone.contains(&view.name));
             let more = others.filter(depends).map(|view| view.name.clone()).collect_vec();
             more.iter().try_for_each(|name| removal.allow(name))?;
             origins.extend(more.iter().filter_map(|name| self.schema.table(name)).map(|rows| rows.origin));
             gone.extend(more.iter().cloned());
+            removal.note_names(more.iter().cloned());
             lost.clear();
             may_be_more = !more.is_empty();
             views.extend(more);
@@ -134,7 +160,11 @@ impl DefinitionBinder<'_, '_> {
         let (name, mut new) = (table.full_name(), table.clone());
         let properties = &mut new.properties;
         let all = if removal.takes_a_type { self.dependencies_of(table) } else { table.dependencies().collect() };
-        for (dependent, _) in all.into_iter().filter(|(_, needed)| removal.takes(needed)) {
+        let needing = all.into_iter().filter(|(_, needed)| removal.takes(needed)).map(|it| it.0);
+        let names_one = |(_, formula): &(_, &Formula)| {
+            Text::Formula(&formula.sql, &table.schema).relations().any(|name| removal.names.contains(&name))
+        };
+        for dependent in needing.chain(table.properties.formulas().filter(names_one).map(|it| it.0)) {
             match dependent {
                 Dependent::Column(_) => {
                     removal.allow(&name).map_err(|error| error.with_hint("Drop its columns of that type first."))?;

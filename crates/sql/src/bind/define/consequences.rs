@@ -2,31 +2,39 @@
 
 use model::{Result, partitions::PartitionEvent};
 
-use super::DefinitionBinder;
+use super::{
+    DefinitionBinder,
+    regclass::{renamed_in_view, view_following},
+};
 use crate::Statement;
 
 impl DefinitionBinder<'_, '_> {
-    /// The statement, with what it takes to keep partitions, the counts of foreign keys and the constants of views in step with it.
-    pub fn with_consequences(&self, statement: Statement) -> Result<Statement> {
-        let (tag, before, after) = match &statement {
+    /// The statement, with what it takes to keep partitions, the counts of foreign keys and constants in step with it.
+    pub fn with_consequences(&self, mut statement: Statement) -> Result<Statement> {
+        let (tag, before, after) = match &mut statement {
             Statement::Drop { tag, views, tables, .. } => (*tag, self.before_dropping(views, tables)?, Vec::new()),
             Statement::CreateTable { table, .. } => ("CREATE TABLE", Vec::new(), self.recounted(None, table)),
-            Statement::AlterTable(Some(it)) => (
-                it.tag,
-                Vec::new(),
-                [self.partitions_following(&it.new)?, self.recounted(Some((&it.old, &it.dependents)), &it.new)]
-                    .concat(),
-            ),
-            Statement::RenameView { tag, old, .. } => {
+            Statement::AlterTable(Some(it)) => {
+                let renames = self.follow_within(it);
+                let mut after = self.partitions_following(&it.new)?;
+                for step in &mut after {
+                    if let Statement::CreateView { view, .. } = step {
+                        *view = renamed_in_view(view, &renames).into();
+                    }
+                }
+                after.extend(self.recounted(Some((&it.old, &it.dependents)), &it.new));
+                (it.tag, self.views_following(&renames), after)
+            }
+            Statement::RenameView { tag, old, new, .. } => {
                 if let Some(partition) = self.resolver().as_partition(old.clone()) {
                     self.resolver().note_partition_event(&partition, PartitionEvent::Renamed);
                 }
-                (*tag, Vec::new(), Vec::new())
+                let renames = [(old.name.clone(), new.name.clone())].into();
+                let after = view_following(new.clone(), &renames).into_iter().chain(self.tables_following(&renames));
+                (*tag, self.views_following(&renames), after.collect())
             }
             _ => return Ok(statement),
         };
-        let (first, last) = self.constants_following(&statement)?;
-        let (before, after) = ([first, before].concat(), [after, last].concat());
         Ok(match before.len() + after.len() {
             0 => statement,
             _ => Statement::Steps { tag, steps: before.into_iter().chain([statement]).chain(after).collect() },

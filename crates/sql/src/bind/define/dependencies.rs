@@ -18,12 +18,7 @@ use crate::{
 
 impl DefinitionBinder<'_, '_> {
     pub fn dependencies_of(&self, table: &Table) -> Vec<(Dependent, Needed)> {
-        let defaults = table.properties.defaults.iter().map(|(&at, formula)| (Dependent::Default(at), formula));
-        let checks = table.properties.checks.iter().map(|(name, it)| (Dependent::Check(name.clone()), &it.condition));
-        let policies = table
-            .policies()
-            .flat_map(|(name, policy)| policy.conditions().map(|it| (Dependent::Policy(name.clone()), &it.condition)));
-        let named = defaults.chain(checks).chain(policies).flat_map(|(dependent, formula)| {
+        let named = table.properties.formulas().flat_map(|(dependent, formula)| {
             interrupt::poll();
             let types = expr_in(&formula.sql).map(|syntax| self.types_named_in(&syntax)).unwrap_or_default();
             types.into_iter().map(move |needed| (dependent.clone(), needed))

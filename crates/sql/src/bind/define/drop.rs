@@ -39,6 +39,14 @@ impl DefinitionBinder<'_, '_> {
         self.dropping((tag, what), tables, views, Vec::new(), cascade)
     }
 
+    /// For an ATTACH or a DETACH, which puts another relation of that name in its place.
+    pub fn replacing(&self, tables: Vec<Arc<Table>>, views: Vec<FullName>, cascade: bool) -> Result<Statement> {
+        let mut removal = Removal { keeps_names: true, ..Removal::of(String::new(), cascade, &tables, views) };
+        let mut dependents = Dependents::default();
+        self.cascade(&mut removal, &mut dependents)?;
+        Ok(Statement::Drop { tag: "", views: removal.views, tables, dependents, schemas: Vec::new() })
+    }
+
     pub fn drop_schemas(&self, names: &[String], if_exists: bool, cascade: bool) -> Result<Statement> {
         let mut schemas = Vec::new();
         for name in names.iter().unique() {

@@ -26,7 +26,7 @@ impl DefinitionBinder<'_, '_> {
         }
         self.queries.draws.meant =
             table.properties.drawn_from.get(&position).and_then(|&id| Found::by_id(self.schema, id));
-        let ((value, mut formula), sequence) = self.define(written, |binder| binder.default(written, column))?;
+        let ((value, mut formula), sequence) = self.define(table, written, |binder, it| binder.default(it, column))?;
         if let Some(found) = sequence {
             self.check_may_draw(table, &found)?;
             table
@@ -48,22 +48,24 @@ impl DefinitionBinder<'_, '_> {
     /// Earlier releases let a type be dropped that a formula names. A restore keeps such a formula, which fails as it did.
     fn define(
         &mut self,
+        table: &Table,
         written: &Formula,
-        bind: impl FnOnce(&mut QueryBinder) -> Result<(Expr, Formula)>,
+        bind: impl FnOnce(&mut QueryBinder, &Formula) -> Result<(Expr, Formula)>,
     ) -> Result<((Expr, Formula), Option<Found>)> {
         let lacks_type = |error: &Error| [SqlState::UNDEFINED_OBJECT, SqlState::INVALID_TEXT].contains(&error.state);
-        match self.queries.without_drawing(bind) {
+        let (sql, tested) = self.stored_and_tested(table, written)?;
+        match self.queries.without_drawing(|binder| bind(binder, &tested)) {
             Err(error) if self.schema.is_being_restored() && lacks_type(&error) => {
                 Ok(((Expr::FALSE, written.clone()), None))
             }
-            bound => bound,
+            bound => bound.map(|((value, formula), sequence)| ((value, Formula { sql, ..formula }), sequence)),
         }
     }
 
     pub fn add_check(&mut self, table: &mut Table, definition: &CheckDefinition) -> Result<()> {
         let row = self.queries.row_of(table, &table.name);
         let ((_, mut condition), sequence) =
-            self.define(&definition.condition, |it| it.check(&definition.condition, table, &row))?;
+            self.define(table, &definition.condition, |binder, it| binder.check(it, table, &row))?;
         super::refuse(&[(sequence.is_some(), "nextval in a CHECK")])?;
         let named = names_in(&expr_in(&condition.sql)?, "check constraint")?;
         let columns = named.iter().filter_map(|named| table.position(&named.column)).unique().collect_vec();

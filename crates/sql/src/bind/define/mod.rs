@@ -32,7 +32,6 @@ pub use derived::follow_recipe;
 pub use formulas::free_name;
 use model::{Error, FullName, Result, SYSTEM_SCHEMAS, SqlState};
 pub use policies::check_columns_kept;
-pub use regclass::{relation_constant, relations_in_constants};
 
 use super::{fail, query::QueryBinder, refuse, resolve::Resolver, write::WriteBinder};
 use crate::{

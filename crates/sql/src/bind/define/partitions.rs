@@ -32,7 +32,7 @@ use crate::{
         write::WriteBinder,
     },
     lower::tree,
-    parse::{self, Action, Contents, Name, PartitionCommand, RelationKind, Syntax, parse},
+    parse::{self, Action, Contents, Name, PartitionCommand, Syntax, parse},
     quote, quote_full_name,
 };
 
@@ -124,12 +124,12 @@ impl DefinitionBinder<'_, '_> {
             let Syntax::Insert(insert) = syntax else { unreachable!("the text is an INSERT") };
             WriteBinder::through(binder, partition).insert_into(parent, insert)
         })?);
-        let cascade = self.drop(RelationKind::Table, std::slice::from_ref(name), false, true)?;
+        let cascade = self.replacing(vec![table.clone()], Vec::new(), true)?;
         let is_needed = matches!(cascade, Statement::Drop { dependents, .. } if !dependents.tables.is_empty());
         refuse(&[(is_needed, "attaching a table that another table's definition needs")])?;
         let readers = self.readers_by_name(&table);
         steps.push(match &readers[..] {
-            [] => self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?,
+            [] => self.replacing(vec![table], Vec::new(), false).map_err(has_dependents)?,
             _ => Statement::Drop {
                 tag: "",
                 views: vec![],
@@ -260,7 +260,7 @@ impl DefinitionBinder<'_, '_> {
             let rows = binder.query(query)?;
             WriteBinder::new(binder).finish_new_rows(&table, rows)
         })?;
-        let drop = self.drop(RelationKind::Table, std::slice::from_ref(name), false, false).map_err(has_dependents)?;
+        let drop = self.replacing(Vec::new(), vec![partition.view.name.clone()], false).map_err(has_dependents)?;
         let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
         // A key that references the parent changes the parent's count.
         let recounted_parent = recounts.iter().find_map(|step| match step {

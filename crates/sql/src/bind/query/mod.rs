@@ -9,6 +9,7 @@ mod column_uses;
 mod columns_of;
 mod comparison;
 mod constant_keys;
+pub mod constants;
 mod decimals;
 mod deferred;
 mod draws;

@@ -9,7 +9,7 @@ use model::{
     role::denied,
 };
 
-use super::{QueryBinder, fail};
+use super::{QueryBinder, constants::Text, fail};
 use crate::{
     bind::resolve::{Partition, as_table, hides_as_much, is_changed},
     lower::tree,
@@ -48,6 +48,11 @@ impl QueryBinder<'_> {
                 if rule.columns.iter().any(|&at| is_changed(at, table, &definition)) {
                     let message = format!("{about} names a column that is newer than this transaction");
                     return fail(SqlState::SERIALIZATION_FAILURE, message);
+                }
+                // Its constants have the names of a later catalog than the one in which they would be looked up.
+                let is_of_snapshot = table.policies().flat_map(|(_, it)| it.conditions()).any(|it| it == rule);
+                if !is_of_snapshot && Text::Formula(&rule.condition.sql, &table.schema).relations().next().is_some() {
+                    return fail(SqlState::SERIALIZATION_FAILURE, format!("{about} is newer than this transaction"));
                 }
                 let bound = self.check(&rule.condition, table, row);
                 let (condition, _) =
