@@ -16,7 +16,7 @@ So a definition that is broken already holds nothing up, and can be dropped. `sq
 | Work them out from the stored texts | That serves old definitions too, but the commit cannot do it |
 | **Both** | The binder works them out, and also writes them into each new definition. A race always has a new definition on the side that needs something, so that is enough for the commit |
 
-A `regclass` constant is no dependency, although it is in PostgreSQL. Two views could name each other in that way, and a backup could not order them.
+A `regclass` constant was at first no dependency, since two views could name each other in that way. [2940](bugs/2940-a-defaults-constant-followed-no-rename.md) made it one.
 
 ## Finding dependents and names
 
