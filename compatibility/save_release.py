@@ -139,7 +139,10 @@ def make_narrow_table(client: psycopg.Connection) -> None:
         client.execute("CREATE TABLE passing (id integer)")
         client.execute("DROP TABLE passing")
     client.execute("CREATE TABLE narrow (id integer, note text) DISTRIBUTED BY (id)")
-    client.execute(f"INSERT INTO narrow SELECT n, '{LONG_TEXT}' FROM generate_series(1, {LOADED_ROWS}) n")
+    client.execute(f"INSERT INTO narrow SELECT n, 'row ' || n FROM generate_series(1, {LOADED_ROWS}) n")
+    segments = "SELECT segments FROM shardline.tables WHERE name = 'narrow'"
+    wait_until("its rows are flushed", lambda: rows(client, segments) != ["0"])
+    assert rows(client, segments) == ["1"], "the table is not narrow"
     client.execute("DELETE FROM narrow WHERE id % 50 = 0")
 
 
