@@ -183,6 +183,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 
 **Overload**
 - [1040](1040-a-verdict-is-advice.md) A verdict is advice, and only the end of progress fails a statement
+- [2800](2800-one-rule-for-failures.md) One rule for failures
+- [2801](2801-a-stopping-node-hands-work-back.md) A stopping node hands its work back
 - [1041](1041-pacing-and-shared-syncs.md) Why a load of 400 nodes stalled: one lock, and syncs without a limit
 
 **Loading files**

@@ -655,3 +655,5 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2761](2761-padding-raised-an-error-for-a-hidden-row.md) Padding raised an error for a hidden row
 - [2780](2780-a-test-outran-a-kept-plan.md) A test outran a kept plan
 - [2781](2781-two-tests-that-met-new-plans.md) Two tests that met new plans
+- [2802](2802-a-drain-waited-for-a-table-that-could-not-be-refreshed.md) A drain waited for a derived table that could not be refreshed
+- [2803](2803-a-statement-gave-up-on-nodes-that-were-back.md) A statement gave up on nodes that were back

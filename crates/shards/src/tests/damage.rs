@@ -68,8 +68,9 @@ async fn upkeep_that_the_sweep_overtakes_takes_no_collected_file_for_lost() {
     assert_eq!(node.check(file, &segment).await, Ok(false));
 
     // It begins its list while older snapshots may still read the files, and goes on with it when they are gone.
-    let mut mending = Box::pin(node.mend_replaced(false, Pace::Full));
-    assert!(mending.as_mut().now_or_never().is_none());
+    // On a busy machine, a pass can find all its files before it first has to wait. Such a pass changes nothing.
+    let mut passes = (0..100).map(|_| Box::pin(node.mend_replaced(false, Pace::Full)));
+    let mending = passes.find_map(|mut pass| pass.as_mut().now_or_never().is_none().then_some(pass)).unwrap();
     eventually(async || node.sweep().await.is_ok() && node.0.disk.files().unwrap().count() == 0).await;
     mending.await;
     // So may the scrub, or a node that has asked for the file.
