@@ -66,7 +66,9 @@ pub enum Request {
     Inlined(Wanted),
     /// To any voter that has reached `through`, for a `Page` of the table's log.
     Log { table: TableId, after: Version, through: Version },
-    /// As `Renew`, which also keeps the files of all later versions. It needs `ClusterVersion::V7`.
+    /// To every node: the sender is stopping, and still works for these statements. It needs `ClusterVersion::V7`.
+    Leaving(Vec<model::QueryId>),
+    /// As `Renew`, but it keeps no files for the versions between the pins. It needs `ClusterVersion::V7`.
     RenewEach { pins: Vec<Version>, intents: Vec<IntentId> },
     /// To the leader, for `Writes` and the `Readable` versions. It needs `ClusterVersion::V7`.
     WritesAndReadable,
@@ -165,6 +167,7 @@ impl Request {
             | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
+            | Self::Leaving(_)
             | Self::Vitals
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,

@@ -279,6 +279,7 @@ impl Voter {
             Request::After(..)
             | Request::Compare(..)
             | Request::Bulletin(_)
+            | Request::Leaving(_)
             | Request::Vitals
             | Request::TimeLink(_)
             | Request::Ballast => {
