@@ -11,6 +11,7 @@ mod copy;
 mod dependents;
 mod failover;
 mod keys;
+mod listings;
 mod materialized;
 mod narrow;
 mod node;
