@@ -61,6 +61,11 @@ const OWN_TRIAL_BATCHES: usize = 2;
 /// After a table that hardly reduced its rows, this many times as many are set aside unhashed. Then it tries again.
 const PASSED_PER_TRIED_ROW: usize = 8;
 
+/// Under a tiny `query_memory` even a few groups are added row by row, and spilled every few rows.
+/// After so many spills, a small table takes whole batches and is kept.
+const THRASHING_SPILLS: usize = 4096;
+const THRASHING_TABLE_BYTES: usize = 16 << 10;
+
 pub fn run(plan: &Plan, aggregation: &Aggregation, mut input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
     let Aggregation { keys, calls, partial } = aggregation;
     let columns = &plan.inputs[0].columns;
@@ -225,11 +230,14 @@ impl Task {
                 if !self.has_tried_enough(&table) && table.try_add_dense(&batch)? {
                     continue;
                 }
-                let step_rows = table.step_rows();
+                let thrashes = limits.floor_bytes < THRASHING_TABLE_BYTES
+                    && table.held_bytes() < THRASHING_TABLE_BYTES
+                    && self.spills.load(Relaxed) > THRASHING_SPILLS;
+                let step_rows = if thrashes { limits.batch_rows } else { table.step_rows() };
                 for start in (0..batch.num_rows()).step_by(step_rows) {
                     let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
                     let full = self.has_tried_enough(&table) || !table.try_make_room(&rows)?;
-                    if full && table.groups() > 1 && level.depth < MOST_LEVELS {
+                    if full && !thrashes && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                         for states in std::mem::replace(&mut table, new_table()).into_states() {
                             if let Some(states) = self.set_aside(states?)? {
