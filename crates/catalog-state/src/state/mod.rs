@@ -29,6 +29,7 @@ pub mod parts;
 mod premises;
 pub mod progress;
 mod quota;
+pub mod readable;
 pub mod removals;
 mod replicas;
 pub mod replication;
@@ -148,6 +149,8 @@ pub enum Command {
         count: u32,
         offset: i64,
     },
+    /// Gives up the files of rows that none of these versions sees.
+    KeepReadable(readable::Readable),
 }
 
 /// All of one commit's changes.
@@ -235,6 +238,7 @@ impl State {
             Command::Drain(node) => self.drain_for_good(rows, node)?,
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
+            Command::KeepReadable(versions) => readable::narrow(rows, &versions)?,
             Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
         }
         Ok(self.records.version.0)
@@ -251,11 +255,11 @@ impl State {
         }
         self.raise_cluster_version(&mut draft);
         let version = self.next_version();
-        if draft.cluster_version(&self.records) >= Some(&ClusterVersion::V4) {
-            if self.cluster_version() < ClusterVersion::V4 {
-                mentions::build(rows, version)?;
+        if let Some(&cluster) = draft.cluster_version(&self.records).filter(|it| **it >= ClusterVersion::V4) {
+            if self.cluster_version() < cluster {
+                mentions::build(rows, version, [self.cluster_version(), cluster])?;
             }
-            mentions::follow(rows, &mut draft.objects)?;
+            mentions::follow(rows, &mut draft.objects, cluster)?;
         }
         self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;
