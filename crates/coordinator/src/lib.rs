@@ -6,10 +6,12 @@
 //! It never knows who is asking, or through which protocol.
 
 mod attempts;
+mod batch;
 mod canceller;
 mod copy;
 mod dependents;
 mod failover;
+mod hot_shards;
 mod keys;
 mod listings;
 mod materialized;
