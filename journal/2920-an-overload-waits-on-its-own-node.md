@@ -27,6 +27,9 @@ So statements start in order on each node, and nodes take turns. Heavy statement
 
 Writers have their own line on the node too. The claim says so with `Room::Writer`, from cluster version 7 on.
 
+A statement that waited for over 20 ms also dropped its plan, and made it again when its ticket came. Planning is 7% of a lookup's CPU, so an overload lowered the capacity by that much.
+Small plans are now kept for two seconds, within a 32nd of the pool (`coordinator/src/waiting_plans.rs`). That gain was not measured by itself.
+
 ## What it gains
 
 `crowds::two_thousand_connections_that_each_send_a_query_at_once_all_get_an_answer` passes. [2921](2921-a-hot-shard-is-read-on-its-replicas.md) has the runs under overload.

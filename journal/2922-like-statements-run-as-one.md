@@ -20,6 +20,8 @@ The binder makes one INSERT of all rows, each with its own parameters. Three thi
 
 Rounds change the order of statements with different keys. That shows only if an update changes a unique key: one statement may free a value that an earlier one must fail to take. Then each statement is a round of its own.
 
+A key with a fourteenth of a batch's rows would take seventy rounds. But a sink's upsert only copies the proposed values. If no CHECK or partition can refuse a version in between, only a key's first and last row are written, in two rounds.
+
 | option | verdict |
 |---|---|
 | Bind each statement, and join the plans | Binding an upsert alone takes longer than a row of a batch does now |
@@ -46,4 +48,4 @@ It found one difference, which is older: PostgreSQL refuses a value that is too 
 
 ## Not built
 
-UPDATE, DELETE, RETURNING, and a parameter inside ON CONFLICT are not batched.
+UPDATE, DELETE, RETURNING, and an ON CONFLICT that computes with a parameter are not batched.

@@ -425,4 +425,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2742](2742-the-night-workload.md) The Night workload
 - [2743](2743-sorts-and-windows-by-ranges.md) Sorts and windows by ranges
 - [2744](2744-the-latest-row-of-each-key.md) The latest row of each key
+- [2920](2920-an-overload-waits-on-its-own-node.md) An overload waits on its own node, and writers go first
+- [2921](2921-a-hot-shard-is-read-on-its-replicas.md) A hot shard is read on its replicas, by their load
+- [2922](2922-like-statements-run-as-one.md) A pipeline's like statements run as one
 - [2790](2790-where-the-growth-stands.md) Where the work on growth stands

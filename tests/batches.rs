@@ -14,12 +14,18 @@ use crate::{
 };
 
 const KEYED: &str = "id int PRIMARY KEY, n int CHECK (n < 5000), note varchar(4) NOT NULL";
+const UNCHECKED: &str = "id int PRIMARY KEY, n int, note varchar(4) NOT NULL, number serial";
 const TWO_KEYS: &str = "id int PRIMARY KEY, n int UNIQUE, note varchar(4)";
 const NULLABLE_KEY: &str = "id int, n int, note varchar(4), UNIQUE (id, note)";
 const NUMBERED: &str = "id int UNIQUE, n int, note varchar(4), number serial";
 
 /// The columns of a table, and what follows the values in each INSERT.
-const SHAPES: [(&str, &str); 14] = [
+const SHAPES: [(&str, &str); 19] = [
+    (UNCHECKED, "ON CONFLICT (id) DO UPDATE SET n = $2, note = $3"),
+    (KEYED, "ON CONFLICT (id) DO UPDATE SET n = $1"),
+    (UNCHECKED, "ON CONFLICT (id) DO UPDATE SET id = excluded.id, n = excluded.n, note = excluded.note"),
+    (UNCHECKED, "ON CONFLICT (id) DO UPDATE SET n = excluded.n, note = 'set'"),
+    (NULLABLE_KEY, "ON CONFLICT (id, note) DO UPDATE SET n = excluded.n"),
     ("id int, n int CHECK (n < 5000), note varchar(4) NOT NULL, number serial", ""),
     (KEYED, ""),
     (KEYED, "ON CONFLICT DO NOTHING"),
@@ -164,7 +170,7 @@ async fn random_batches_get_the_replies_and_leave_the_rows_that_they_do_in_postg
             }
         }
     }
-    assert!((50..300).contains(&failures), "{failures} batches failed");
+    assert!((100..400).contains(&failures), "{failures} batches failed");
 }
 
 const UPSERT: &str = "INSERT INTO t VALUES ($1, $2, $3) ON CONFLICT (id) DO UPDATE SET n = t.n + excluded.n";

@@ -282,3 +282,36 @@ async fn a_key_that_hashes_as_null_does_is_looked_up_beside_one() {
         assert_eq!(client.row(sql).await, "found");
     }
 }
+
+/// Every node has every shard. So a query has one node if its coordinator reads the tenant's shard, and otherwise two.
+#[tokio::test]
+async fn busy_replicas_share_a_large_tenant_s_queries_in_every_kind_of_plan() {
+    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 1").await;
+    let client = cluster.connect(1).await;
+    client
+        .run(
+            "CREATE TABLE events AS SELECT CASE WHEN i % 2 = 0 THEN 7 ELSE 100 + i % 1000 END AS tenant, 'e' || i AS body
+                 FROM generate_series(1, 600000) i DISTRIBUTED BY (tenant);
+             ANALYZE events; SET shardline.reuse = off",
+        )
+        .await;
+    let mut _endless = Vec::new();
+    for node in 1..=3 {
+        _endless.extend(crate::admission::start(&cluster, node, 1, crate::admission::ENDLESS).await);
+    }
+    for (without, is_point_plan) in [("", true), ("point_lookups", false)] {
+        client.run(&format!("SET shardline.without = '{without}'")).await;
+        let sql = "SELECT count(*) FROM events WHERE tenant = 7 AND body LIKE '%2468%' AND body LIKE '%80'";
+        assert_eq!(client.rows(&format!("EXPLAIN {sql}")).await.concat().contains("Fetch"), is_point_plan);
+        let expected =
+            (2..=600_000).step_by(2).map(|i| i.to_string()).filter(|i| i.contains("2468") && i.ends_with("80"));
+        let (expected, mut nodes) = (expected.count().to_string(), BTreeSet::new());
+        let latest = "SELECT nodes FROM shardline.queries WHERE query LIKE 'SELECT count(*) FROM events%' ORDER BY started_at DESC LIMIT 1";
+        crate::harness::eventually("its coordinator and another node have both read the shard", async || {
+            assert_eq!(client.row(sql).await, expected);
+            nodes.insert(client.row(latest).await);
+            nodes.len() == 2
+        })
+        .await;
+    }
+}

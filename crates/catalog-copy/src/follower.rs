@@ -161,6 +161,11 @@ impl Follower {
         self.want(Version(0), version);
     }
 
+    /// Begins to get a committed version that somebody is about to need.
+    pub fn prefetch(&self, version: Version) {
+        self.want(version, version);
+    }
+
     fn want(&self, needed: Version, heard_of: Version) {
         self.wanted.send_if_modified(|wanted| {
             let more = Wanted { needed: needed.max(wanted.needed), heard_of: heard_of.max(wanted.heard_of) };

@@ -374,8 +374,11 @@ impl Catalog {
                 }
             }
             Err(_) => intent.ended(),
-            // Only a snapshot can see such a commit, and that waits for it then.
-            Ok(_) if is_small => intent.ended(),
+            // Only a snapshot can see such a commit, and that waits for it then. It comes while the next one is asked for.
+            Ok(version) if is_small => {
+                intent.ended();
+                self.node.follower.prefetch(*version);
+            }
             Ok(version) => {
                 intent.ended();
                 // The write is saved whether or not this node hears of it in time.

@@ -19,9 +19,6 @@ use crate::{
     stages::Planned,
 };
 
-/// A statement that waits longer for its ticket lets go of its plan, since hundreds may be waiting.
-const PLAN_KEPT: Duration = Duration::from_millis(20);
-
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let _pins = if let Work::Query(query, _) | Work::Load(query, ..) = &work {
@@ -182,11 +179,12 @@ impl Run {
             let needs = planned.planner.needs();
             self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);
         }
+        let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
-        if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
+        if let Ok(ticket) = timeout(kept_for, &mut admitted).await {
             return Ok((ticket?, Some(planned)));
         }
-        drop(planned);
+        drop((planned, place));
         Ok((admitted.await?, None))
     }
 

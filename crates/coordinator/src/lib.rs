@@ -37,6 +37,7 @@ mod temporary;
 mod tracker;
 mod transaction;
 mod view;
+mod waiting_plans;
 mod writes;
 
 pub use canceller::Canceller;

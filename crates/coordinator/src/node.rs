@@ -22,6 +22,7 @@ pub struct Coordinator {
     /// The threads that run queries.
     pub workers: usize,
     pub(crate) groups_in_use: GroupsInUse,
+    pub(crate) waiting_plans: Arc<tokio::sync::Semaphore>,
 }
 
 impl Coordinator {
@@ -29,7 +30,19 @@ impl Coordinator {
         let (uncommitted, uncommitted_statistics) = (governor.account(), governor.account());
         let reuse = Reuse::new(&governor.account());
         let groups_in_use = GroupsInUse::default();
-        Self { catalog, shards, executor, governor, reuse, uncommitted, uncommitted_statistics, workers, groups_in_use }
+        let waiting_plans = crate::waiting_plans::places(&governor);
+        Self {
+            waiting_plans,
+            catalog,
+            shards,
+            executor,
+            governor,
+            reuse,
+            uncommitted,
+            uncommitted_statistics,
+            workers,
+            groups_in_use,
+        }
     }
 
     /// For planning that is of no statement. The statistics of `tables` should have been fetched.

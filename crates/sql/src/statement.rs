@@ -217,6 +217,9 @@ pub struct Rounds {
     /// So many of the write's steps run only once. They give the row that each statement proposes, in order.
     pub proposing_steps: usize,
     pub apart: Apart,
+    /// Each statement changes a row, and an update only copies values, which cannot fail. So of the statements with one key,
+    /// only the first and the last leave a trace.
+    pub overwrites: bool,
 }
 
 /// The statements of a batch that must be in different rounds, in their order.

@@ -13,8 +13,8 @@ impl Parsed {
     /// Whether it is an INSERT of one row that reads no other table, and returns nothing.
     pub fn may_be_in_batch(&self) -> bool {
         let Some((insert, row)) = self.single_row_insert() else { return false };
-        let mut clause = insert.on_conflict.iter().flat_map(OnConflict::exprs);
-        // A batch has one ON CONFLICT for all rows, so that cannot depend on a statement's parameters.
+        // A batch has one ON CONFLICT for all rows. So a parameter there must stand for the proposed row's value.
+        let mut clause = insert.on_conflict.iter().flat_map(OnConflict::computations);
         row.iter().filter_map(Cell::expr).all(|expr| !has(expr, is_subquery))
             && clause.all(|expr| !has(expr, is_subquery) && !has(expr, is_parameter))
     }
@@ -48,12 +48,17 @@ impl Parsed {
 }
 
 impl OnConflict {
-    fn exprs(&self) -> impl Iterator<Item = &ast::Expr> {
-        self.assignments.iter().flatten().filter_map(|(_, cell)| cell.expr()).chain(&self.condition)
+    fn computations(&self) -> impl Iterator<Item = &ast::Expr> {
+        let cells = self.assignments.iter().flatten().map(|(_, cell)| cell).filter(|cell| !cell.is_parameter());
+        cells.filter_map(Cell::expr).chain(&self.condition)
     }
 }
 
 impl Cell {
+    pub fn is_parameter(&self) -> bool {
+        self.expr().is_some_and(is_parameter)
+    }
+
     fn expr(&self) -> Option<&ast::Expr> {
         if let Self::Expr(expr) = self { Some(expr) } else { None }
     }

@@ -5,11 +5,11 @@
 use itertools::Itertools;
 use model::{Column, Error, Result, SortKey, logical::Logical};
 
-use super::{WriteBinder, insert::Proposed, refuse};
+use super::{Values, WriteBinder, insert::Proposed, refuse};
 use crate::{
     Apart, Rounds, Step,
-    bind::query::Returned,
-    parse::{Cell, Insert, Source},
+    bind::{query::Returned, resolve},
+    parse::{Assignments, Cell, Insert, Overriding, Source},
 };
 
 impl<'a> WriteBinder<'_, 'a> {
@@ -35,7 +35,33 @@ impl<'a> WriteBinder<'_, 'a> {
             return Ok(None);
         }
         self.queries.end_step(&mut rows.plan, [&rows.row[..], &[position(&rows.order)?]].concat(), &rows.order)?;
-        Ok(Some(Rounds { proposing_steps: self.queries.steps.len(), apart: Apart::None }))
+        Ok(Some(Rounds { proposing_steps: self.queries.steps.len(), apart: Apart::None, overwrites: false }))
+    }
+
+    /// In a batch, the values of the assignments that are a parameter. Each statement must propose that value too.
+    pub fn repeated_parameters(
+        &mut self,
+        rows: &Proposed,
+        insert: &Insert,
+        assignments: &Assignments,
+    ) -> Result<Values> {
+        let (table, mut repeated) = (&rows.table, Values::new());
+        for (name, cell) in assignments.iter().filter(|(_, cell)| cell.is_parameter()) {
+            if self.queries.batch().is_empty() {
+                break;
+            }
+            let at = resolve::position(table, name)?;
+            let place = self.written_columns(table, insert.columns.as_deref())?.iter().position(|&it| it == at);
+            for (number, row) in self.rows_of(&insert.source).into_iter().enumerate() {
+                let own = place.and_then(|place| row.get(place)).filter(|own| own.is_parameter());
+                let mut bind = |cell| self.queries.for_row(number, |queries| queries.cell(cell, table, at));
+                let is_same = own.map(&mut bind).transpose()? == Some(bind(cell)?);
+                let is_written = insert.overriding != Overriding::UserValue;
+                refuse(&[(!is_same || !is_written, "a batch whose updates have values of their own")])?;
+            }
+            repeated.insert(at, rows.row[at].into());
+        }
+        Ok(repeated)
     }
 
     /// Brings the changes of a statement that lists its rows to the coordinator. Only a batch returns anything.

@@ -14,7 +14,7 @@ use model::{
 use sqlparser::ast;
 
 use super::{
-    WriteBinder, fail,
+    Values, WriteBinder, fail,
     insert::{generated_always, targets},
 };
 use crate::{
@@ -101,7 +101,17 @@ impl WriteBinder<'_, '_> {
         tree::is_null(matched.into())
     }
 
-    pub fn update(&mut self, Target { table, row, .. }: &Target, assignments: &Assignments) -> Result<Effect> {
+    pub fn update(&mut self, target: &Target, assignments: &Assignments) -> Result<Effect> {
+        self.update_knowing(target, assignments, Values::new())
+    }
+
+    /// `known` has the values of some of the assignments.
+    pub fn update_knowing(
+        &mut self,
+        Target { table, row, .. }: &Target,
+        assignments: &Assignments,
+        mut known: Values,
+    ) -> Result<Effect> {
         if let Some(name) = assignments.iter().map(|(name, _)| name).duplicates().next() {
             return fail(SqlState::SYNTAX_ERROR, format!("multiple assignments to same column \"{name}\""));
         }
@@ -118,7 +128,7 @@ impl WriteBinder<'_, '_> {
             if generated == Some(Generated::Always) && !matches!(cell, Cell::Default) {
                 return Err(generated_always("cannot update", &table.columns[position].name));
             }
-            new[position] = self.queries.cell(cell, table, position)?;
+            new[position] = known.remove(&position).map_or_else(|| self.queries.cell(cell, table, position), Ok)?;
         }
         Ok(Effect::Update(new))
     }

@@ -2,7 +2,7 @@
 //! the table at once, and windows over their keys stand for that order.
 
 use expression::Constraint;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use model::{
     Column, Comparison, Error, Expr, KeyKind, Result, SortKey, SqlState, Table, UniqueKey,
     logical::{JoinKind, Logical, WindowFunction},
@@ -120,16 +120,18 @@ impl WriteBinder<'_, '_> {
         assignments: &Assignments,
     ) -> Result<Statement> {
         let key = &self.arbiters(&rows, insert, &clause.arbiter)?[0];
+        let repeated = self.repeated_parameters(&rows, insert, assignments)?;
         let Proposed { table, mut plan, row, order, is_one, are_few } = rows;
         let (target, mut scan) = self.target(table.clone(), &insert.alias);
         let (mut scope, is_absent) = (self.in_written_order(target.scope()), self.absence_from(&mut scan));
         scope.append(self.in_written_order(scope_of(&table, Some(&"excluded".into()), &row)))?;
         plan = tree::join(JoinKind::Left, plan, scan, same_key(key, &row, &target));
 
-        let (mut keeps_keys, is_one) = (false, is_one || rounds.is_some());
+        let (mut keeps_keys, mut only_copies, is_one) = (false, false, is_one || rounds.is_some());
         let mut statement = self.within(scope, Clause::Plain("UPDATE"), |binder| {
-            let update = binder.update(&target, assignments)?;
+            let update = binder.update_knowing(&target, assignments, repeated)?;
             keeps_keys = matches!(&update, Effect::Update(new) if keeps_all_keys(new, &target, (key, &row)));
+            only_copies = matches!(&update, Effect::Update(new) if copies_values(new, &target, &row));
             let mut acts = Expr::TRUE;
             if let Some(condition) = &clause.condition {
                 let condition = binder
@@ -156,6 +158,10 @@ impl WriteBinder<'_, '_> {
             write.keys = if keeps_keys { key_use(&table, std::slice::from_ref(key)) } else { KeyUse::AddsIfAbsent };
             if let Some(rounds) = &mut rounds {
                 rounds.keep_updates_apart(&write.steps, keeps_keys.then(|| key_of(key, &row)))?;
+                // A NULL may keep two rows from conflicting although their keys look the same.
+                let is_exact = !key.nulls_distinct || key.columns.iter().all(|&at| table.columns[at].not_null);
+                let is_unchecked = table.properties.checks.is_empty() && table.properties.partitioned.is_none();
+                rounds.overwrites = keeps_keys && only_copies && is_exact && is_unchecked && clause.condition.is_none();
             }
             write.rounds = rounds;
         }
@@ -181,6 +187,12 @@ fn keeps_all_keys(new: &[Expr], target: &Target, (arbiter, proposed): (&UniqueKe
         new[at] == target.row[at].into() || arbiter.columns.contains(&at) && new[at] == proposed[at].into()
     };
     target.table.properties.enforced_keys().all(|(_, key)| key.columns.iter().all(stays))
+}
+
+/// Whether each column of the `new` row stays, or becomes a constant or what the proposed row has there.
+fn copies_values(new: &[Expr], target: &Target, proposed: &[Column]) -> bool {
+    izip!(new, &target.row, proposed)
+        .all(|(new, &old, &proposed)| matches!(new, Expr::Literal(..)) || *new == old.into() || *new == proposed.into())
 }
 
 fn constraint_named<'a>(table: &'a Table, name: &str) -> Result<&'a UniqueKey> {
