@@ -33,3 +33,16 @@ Small plans are now kept for two seconds, within a 32nd of the pool (`coordinato
 ## What it gains
 
 `crowds::two_thousand_connections_that_each_send_a_query_at_once_all_get_an_answer` passes. [2921](2921-a-hot-shard-is-read-on-its-replicas.md) has the runs under overload.
+
+## Tried, and left out
+
+A commit also waits on each busy node, behind the slices of long fragments. We had the `short` threads always take newly woken tasks first (tokio's `global_queue_interval(1)`).
+On three nodes of one thread, beside 40 clients of one hot shard, commits went from 255, 393 and 356 a second to 361, 360 and 369, and the queries lost 7 to 23%. That is no clear gain.
+
+## What else we looked at
+
+- **A short join's CPU** is as flat as in [1581](1581-a-flat-profile.md). On 16 nodes, parsing is 3% of a lookup, binding 4% and planning 7%, so remembered plans cannot save much. The calls that other nodes serve are 31%. Nothing was changed.
+- **A one-row INSERT** needs two round trips for its snapshot and two for its commit. A fifth fetched the node's own previous commit, once the snapshot had named it. That fetch now begins at the commit, beside the next call for a snapshot.
+  A unique key costs one or two more, and a write after a pause needs two for its intent. These are counts from the code: the machine could not delay its packets.
+- **Files did not grow** in 14 minutes of the live workload, with 100 commits a second asked of 8 nodes. From the third minute on there were 4,700 to 6,500, and each table had one to nine segments in a shard.
+  The growth at 16 nodes and 11 GB was not reproduced, so its cause is still unknown.

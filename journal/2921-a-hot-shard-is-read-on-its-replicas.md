@@ -32,6 +32,19 @@ A shard stays with its first replica while that is quiet. Otherwise each query d
 
 The other nodes must work out the same owners. `Terms::avoided` could have said it, but writes also distrust the nodes in that list. A new field would have ended rolling upgrades. So the upper half of the numbers of replica groups names a shard and one of its replicas (`reassignment.rs`).
 
+## What it gains
+
+`bench --workload tenants --gb 1 --nodes 8 --threads 1 --memory 1GiB --domains 3 --writers 16 --connections 300`, for 15 s on eight cores that compilers shared. Each row is **one run**, and no checked answer was wrong.
+
+| joins and commits asked for | build | the machine's load | joins reached | commits reached | slowest 1% of joins | cores used |
+|---|---|---|---|---|---|---|
+| 600 and 120 | 5e4a89fa | 134 | 344 | 116 | 15 s | 3.6 |
+| | this | 123 | 575 | 118 | 4.2 s | 5.4 |
+| 1,400 and 200 | 5e4a89fa | 125 | 252 | 97 | over 30 s | 2.8 |
+| | this | 235 | 171 | 46 | over 30 s | 2.4 |
+
+The last run is the worst. Other work doubled while it ran, so the pair says little. **That an overload keeps 90% of the capacity has not been shown,** and neither has the full scene of 16 nodes on 32 quiet cores.
+
 ## Not built
 
 - One query still reads a large key's rows on one node. Dividing a shard's segments among its replicas would shorten that query, but save no work.
