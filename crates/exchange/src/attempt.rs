@@ -46,6 +46,12 @@ impl Attempt {
         Self { traffic, account, assignment, attempts }
     }
 
+    /// Lets its frames have the encodings of this version, which every node must have. Otherwise they have the oldest.
+    pub fn at_version(self, version: model::ClusterVersion) -> Self {
+        self.traffic.version.get_or_init(|| version);
+        self
+    }
+
     /// Polls each stream in a task of its own, and returns when all rows are queued or no receiver wants any more.
     /// It finishes whether or not the receivers are reading, by spilling if it must.
     ///
@@ -185,6 +191,7 @@ pub(crate) struct Traffic {
     /// The nodes whose loss fails the attempt.
     peers: Mutex<HashSet<NodeId>>,
     failure: OnceLock<Error>,
+    version: OnceLock<model::ClusterVersion>,
     stopped: CancellationToken,
     /// Children of `stopped`, each of which ends the tasks of one exchange.
     tasks: Mutex<HashMap<ExchangeId, CancellationToken>>,
@@ -200,9 +207,14 @@ impl Traffic {
             asks: Mutex::default(),
             peers: Mutex::default(),
             failure: OnceLock::new(),
+            version: OnceLock::new(),
             stopped: CancellationToken::new(),
             tasks: Mutex::default(),
         })
+    }
+
+    pub fn version(&self) -> model::ClusterVersion {
+        self.version.get().copied().unwrap_or_default()
     }
 
     pub fn inbox(&self, stream: StreamId) -> MappedMutexGuard<'_, Inbox> {

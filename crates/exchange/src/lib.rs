@@ -26,7 +26,7 @@ mod sent;
 mod tests;
 
 pub use attempt::Attempt;
-pub use codec::{decode, encode, encode_in_any_order, estimate_bytes};
+pub use codec::{Encoder, decode, encode, encode_in_any_order, estimate_bytes};
 pub use message::Payload;
 pub use node::Exchanges;
 pub use piggyback::{CountingTree, Deliveries};

@@ -5,10 +5,9 @@ use std::ops::Range;
 use arrow::{
     array::{Array, ArrayData, ArrayRef, AsArray, BooleanBufferBuilder, RecordBatch, make_array},
     buffer::{Buffer, NullBuffer},
-    compute::interleave,
     datatypes::{ArrowNativeType, SchemaRef},
 };
-use model::{Result, dictionary, form};
+use model::{Place, Result, dictionary, form, interleave};
 
 /// The texts of a whole buffer share one dictionary if that is no larger than this.
 const MOST_ENTRIES: usize = 2048;
@@ -22,7 +21,7 @@ pub struct Picker {
     schema: SchemaRef,
     columns: Vec<Picked>,
     /// For each place in the order, a batch and a row in it. It is empty unless some column is in pieces.
-    sources: Vec<(u32, u32)>,
+    sources: Vec<Place>,
 }
 
 enum Picked {
@@ -43,9 +42,9 @@ impl Picker {
         let columns = columns.into_iter().map(|pieces| ordered(pieces, places)).collect::<Result<Vec<_>>>()?;
         let mut sources = Vec::new();
         if columns.iter().any(|column| matches!(column, Picked::Pieces(_))) {
-            sources.resize(places.iter().map(Vec::len).sum(), (0, 0));
+            sources.resize(places.iter().map(Vec::len).sum(), Place::default());
             for (batch, places) in (0..).zip(places) {
-                (0..).zip(places).for_each(|(row, &place)| sources[place as usize] = (batch, row));
+                (0..).zip(places).for_each(|(row, &place)| sources[place as usize] = Place { batch, row });
             }
         }
         Ok(Self { schema, columns, sources })
@@ -53,11 +52,10 @@ impl Picker {
 
     /// The batch may keep whole columns of the buffer alive.
     pub fn pick(&self, rows: Range<usize>) -> Result<RecordBatch> {
-        let sources = self.sources.get(rows.clone()).unwrap_or_default().iter();
-        let sources: Vec<_> = sources.map(|&(batch, row)| (batch as usize, row as usize)).collect();
+        let sources = self.sources.get(rows.clone()).unwrap_or_default();
         let column = |column: &Picked| match column {
             Picked::Ordered(whole) => Ok(whole.slice(rows.start, rows.len())),
-            Picked::Pieces(pieces) => Ok(interleave(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)), &sources)?),
+            Picked::Pieces(pieces) => interleave(&Vec::from_iter(pieces.iter().map(AsRef::as_ref)), sources),
         };
         form::batch(&self.schema, self.columns.iter().map(column).collect::<Result<_>>()?, rows.len())
     }

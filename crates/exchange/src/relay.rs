@@ -93,7 +93,8 @@ pub async fn run(tree: Tree, mut reader: Reader, schema: SchemaRef, account: Acc
     let outbox = Outbox::new(&reader.traffic, &account, receivers, 1);
     let merges = tree.merges_on(me);
 
-    let mut small = Merger { batches: Vec::new(), bytes: 0, reservation: account.reservation() };
+    let mut small =
+        Merger { version: reader.traffic.version(), batches: Vec::new(), bytes: 0, reservation: account.reservation() };
     while outbox.is_wanted()
         && let Some(payload) = reader.next().await?
     {
@@ -112,6 +113,7 @@ pub async fn run(tree: Tree, mut reader: Reader, schema: SchemaRef, account: Acc
 /// The root's rows. As many as memory allows are sorted together before they are cut into frames: eight frames that
 /// each span all keys would take three more bits a row, on every link.
 struct Merger {
+    version: model::ClusterVersion,
     batches: Vec<RecordBatch>,
     bytes: usize,
     reservation: Reservation,
@@ -142,9 +144,10 @@ impl Merger {
         let step = all.num_rows().div_ceil(frames).max(1);
         for start in (0..all.num_rows()).step_by(step) {
             let rows = step.min(all.num_rows() - start);
+            let mut encoder = codec::Encoder::new(self.version, order.is_some());
             let frame = match &order {
-                Some(order) => codec::encode(&take_record_batch(&all, &order.slice(start, rows))?),
-                None => codec::encode(&all.slice(start, rows)),
+                Some(order) => encoder.encode(&take_record_batch(&all, &order.slice(start, rows))?)?,
+                None => encoder.encode(&all.slice(start, rows))?,
             };
             outbox.push(Payload::Frame(frame), to.clone()).await?;
             tokio::task::yield_now().await;

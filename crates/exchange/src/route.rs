@@ -83,7 +83,7 @@ async fn send_last(
     if let Some(limit_bytes @ 1..) = tree.map(|tree| piggyback::limit_bytes(exchange, assignment, tree, &last.batches))
     {
         let rows = form::concat(&last.batches)?;
-        let frame = codec::encode_in_any_order(&rows)?;
+        let frame = codec::Encoder::new(router.version, false).encode(&rows)?;
         if frame.len() <= limit_bytes && traffic.try_spend_on_piggyback(frame.len(), router.senders) {
             memory::transferred(-(frame.len() as isize));
             return Ok(Sent { piggybacked: vec![frame], piggybacked_rows: rows.num_rows() as u64, ..sent() });
@@ -149,6 +149,7 @@ struct Router {
     /// Only the last buffer is left.
     has_ended: AtomicBool,
     keeps_order: bool,
+    version: model::ClusterVersion,
 }
 
 impl Router {
@@ -192,6 +193,7 @@ impl Router {
             sent: Mutex::default(),
             has_ended: false.into(),
             keeps_order: false,
+            version: traffic.version(),
         })
     }
 
@@ -263,7 +265,7 @@ impl Router {
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
         // Each sender starts after itself, so that they do not all fall on the same receiver at once.
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
-        let mut encoder = codec::Encoder::new(self.keeps_order);
+        let mut encoder = codec::Encoder::new(self.version, self.keeps_order);
         for group in groups.map(|group| (first + group) % self.groups) {
             let rows = sorted.starts[group]..sorted.starts[group + 1];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {
@@ -278,7 +280,7 @@ impl Router {
                     // A copy, since these rows are not encoded, and would keep the whole buffer alive.
                     batch = form::concat(&[batch.slice(0, 0), batch])?;
                 }
-                self.push(batch, |batch| encoder.encode_in_any_order(batch), group).await?;
+                self.push(batch, |batch| encoder.encode(batch), group).await?;
                 let_others_run().await;
             }
         }

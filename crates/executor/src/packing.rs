@@ -9,18 +9,19 @@ use arrow::{
 };
 use exchange::Payload;
 use futures::{StreamExt, TryStreamExt, stream, stream::BoxStream};
-use model::{Batches, Column, NodeId, Result, Type, schema_of};
+use model::{Batches, ClusterVersion, Column, NodeId, Result, Type, schema_of};
 
 /// A frame's position has its node above so many bits, and its number on that node within them.
 const NUMBER_BITS: u32 = 31;
 
 /// The rows of `Operator::Pack`.
-pub fn pack(rows: Batches, me: NodeId) -> Batches {
+pub fn pack(rows: Batches, me: NodeId, version: ClusterVersion) -> Batches {
     let schema = schema_of([Type::BigInt, Type::Bytea]);
+    let mut encoder = exchange::Encoder::new(version, true);
     let packed = move |(number, batch): (usize, Result<RecordBatch>)| {
         let batch = batch?;
         memory::check_room_for(&batch)?;
-        let frame = exchange::encode(&batch);
+        let frame = encoder.encode(&batch)?;
         let frame = BinaryArray::try_new(OffsetBuffer::from_lengths([frame.len()]), frame.into(), None)?;
         let position = Int64Array::from(vec![i64::from(me.0) << NUMBER_BITS | number as i64]);
         Ok(RecordBatch::try_new(schema.clone(), vec![Arc::new(position) as ArrayRef, Arc::new(frame)])?)

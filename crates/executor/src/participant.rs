@@ -63,7 +63,10 @@ impl Participant {
         node.shards.suspect(&terms.avoided);
         let participant = Arc::new(Self {
             node: node.clone(),
-            exchanges: node.exchanges.attempt(terms.id, account.clone(), assignment.clone()),
+            exchanges: node
+                .exchanges
+                .attempt(terms.id, account.clone(), assignment.clone())
+                .at_version(snapshot.cluster_version()),
             tenancy: terms.tenant.as_ref().map(|tenant| account.join(tenant)),
             terms,
             snapshot,

@@ -169,7 +169,8 @@ impl<'a> Pipelines<'a> {
                 operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
             }
             Operator::Pack => {
-                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), self.participant.me())]
+                let (me, version) = (self.participant.me(), self.participant.snapshot.cluster_version());
+                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), me, version)]
             }
             Operator::Unpack => {
                 vec![packing::unpack(operators::merge(self.streams(&plan.inputs[0], &[])?), &plan.columns)]

@@ -21,6 +21,7 @@ pub mod form;
 pub mod format;
 pub mod hash;
 mod ids;
+mod interleave;
 pub mod interrupt;
 mod lineage;
 pub mod logical;
@@ -51,6 +52,7 @@ pub use element::Element;
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, OnError, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
+pub use interleave::{Place, interleave};
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{

@@ -22,7 +22,7 @@ pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     fn numbers<T: ArrowPrimitiveType<Native: Pod>>(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
         Arc::new(take_primitive(array.as_primitive::<T>(), rows))
     }
-    let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * SHORT_STRING_BYTES;
+    let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * 2 * SHORT_STRING_BYTES;
     Ok(match array.data_type() {
         _ if array.is_empty() => arrow::compute::take(array, rows, None)?,
         DataType::Int16 => numbers::<Int16Type>(array, rows),
@@ -35,6 +35,11 @@ pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
         DataType::Decimal128(..) => numbers::<Decimal128Type>(array, rows),
         DataType::Boolean => {
             Arc::new(BooleanArray::new(take_bits(array.as_boolean().values(), rows.values()), take_nulls(array, rows)))
+        }
+        DataType::FixedSizeBinary(16) => {
+            let cells = array.as_fixed_size_binary().value_data().as_chunks::<16>().0;
+            let picked = vectors::gather(&cells[..array.len()], rows.values()).into_flattened();
+            Arc::new(FixedSizeBinaryArray::try_new(16, picked.into(), take_nulls(array, rows))?)
         }
         DataType::Utf8 if is_short(array.as_string()) => take_short_strings(array.as_string(), rows)?,
         _ if let Some((codes, entries)) = form::as_dictionary(array) => {
@@ -90,21 +95,42 @@ fn take_short_strings(text: &StringArray, rows: &UInt32Array) -> Result<ArrayRef
 
     let bytes = text.value_data();
     let padded = (bytes.len() <= MOST_PADDED_BYTES).then(|| [bytes, &[0; SHORT_STRING_BYTES]].concat());
-    let (bytes, mut strings) = (padded.as_deref().unwrap_or(bytes), vec![0; end + SHORT_STRING_BYTES]);
-    for (&row, pair) in picks.iter().zip(ends.windows(2)) {
-        let (from, to, length) = (offsets[row as usize] as usize, pair[0] as usize, (pair[1] - pair[0]) as usize);
+    let bytes = padded.as_deref().unwrap_or(bytes);
+    // SAFETY: each source and its length are those of a whole string of `text`, or that length is zero.
+    #[expect(unsafe_code, reason = "checking the strings again would take as long as copying them")]
+    Ok(Arc::new(unsafe {
+        copy_strings(ends, |at| (bytes, offsets[picks[at] as usize] as usize), take_nulls(text, rows))
+    }))
+}
+
+/// The strings that lie between `ends`, which rise from zero. `source` gives the bytes that each is in, and where it starts.
+///
+/// # Safety
+///
+/// Each must be valid UTF-8, and `nulls` must have a row for each.
+#[inline(always)]
+#[expect(unsafe_code, reason = "checking the strings again would take as long as copying them")]
+pub(crate) unsafe fn copy_strings<'a>(
+    ends: Vec<i32>,
+    source: impl Fn(usize) -> (&'a [u8], usize),
+    nulls: Option<NullBuffer>,
+) -> StringArray {
+    const TWICE: usize = 2 * SHORT_STRING_BYTES;
+    let end = ends[ends.len() - 1] as usize;
+    let mut strings = vec![0; end + SHORT_STRING_BYTES];
+    for (at, pair) in ends.windows(2).enumerate() {
+        let ((bytes, from), to, length) = (source(at), pair[0] as usize, (pair[1] - pair[0]) as usize);
         match bytes.get(from..from + SHORT_STRING_BYTES) {
             Some(short) if length <= SHORT_STRING_BYTES => strings[to..to + SHORT_STRING_BYTES].copy_from_slice(short),
+            _ if (SHORT_STRING_BYTES..=TWICE).contains(&length) && from + TWICE <= bytes.len() => {
+                strings[to..to + TWICE].copy_from_slice(&bytes[from..from + TWICE]);
+            }
             _ => copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]),
         }
     }
     strings.truncate(end);
-    // SAFETY: the ends rise from zero to the length of `strings`, and between two of them lies a whole string of `text`.
-    #[expect(unsafe_code, reason = "checking the strings again would take as long as copying them")]
-    let taken = unsafe {
-        StringArray::new_unchecked(OffsetBuffer::new_unchecked(ends.into()), strings.into(), take_nulls(text, rows))
-    };
-    Ok(Arc::new(taken))
+    // SAFETY: the ends rise from zero to the length of `strings`, and between two of them lies a whole string.
+    unsafe { StringArray::new_unchecked(OffsetBuffer::new_unchecked(ends.into()), strings.into(), nulls) }
 }
 
 /// If it were inlined, the compiler would make one call of both kinds of copy.
@@ -119,11 +145,12 @@ mod tests {
 
     #[test]
     fn it_agrees_with_arrow() {
-        let strings = [0, 32, 33, 1].map(|length| Some("x".repeat(length))).into_iter().chain([None, Some("é".into())]);
+        let strings =
+            [0, 32, 33, 1, 64, 65].map(|length| Some("x".repeat(length))).into_iter().chain([None, Some("é".into())]);
         for repeats in [1, 1000] {
-            let all: ArrayRef = Arc::new(strings.clone().cycle().take(6 * repeats + 1).collect::<StringArray>());
-            let (array, last) = (all.slice(1, 6 * repeats), 6 * repeats as u32 - 1);
-            let rows: UInt32Array = (0..6).flat_map(|row| [Some(last - row), None, Some(row)]).collect();
+            let all: ArrayRef = Arc::new(strings.clone().cycle().take(8 * repeats + 1).collect::<StringArray>());
+            let (array, last) = (all.slice(1, 8 * repeats), 8 * repeats as u32 - 1);
+            let rows: UInt32Array = (0..8).flat_map(|row| [Some(last - row), None, Some(row)]).collect();
             for rows in [rows.clone(), rows.iter().flatten().collect()] {
                 assert_eq!(&take(&array, &rows).unwrap(), &arrow::compute::take(&array, &rows, None).unwrap());
             }

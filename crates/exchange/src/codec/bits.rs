@@ -20,6 +20,11 @@ impl<'a> Input<'a> {
         Ok(self.take(1)?[0])
     }
 
+    /// Takes the next byte if it is this one.
+    pub fn skips(&mut self, mark: u8) -> bool {
+        self.0.strip_prefix(&[mark]).map(|rest| self.0 = rest).is_some()
+    }
+
     pub fn varint(&mut self) -> Result<u64> {
         let value;
         (value, self.0) = postcard::take_from_bytes(self.0).map_err(garbled)?;

@@ -30,6 +30,9 @@ const PCO_HEADER_BITS: f64 = 400.0;
 /// `pco` is several times slower, so it runs only where it promises to save a twentieth.
 const PCO_WORTH: f64 = 0.95;
 
+/// It takes as long for a value as all else that is done to a code. So `write_quickly` also wants this many bits of each saved.
+const QUICK_PCO_BITS: f64 = 1.5;
+
 /// Values that are looked at to judge that, and how many of them make a range.
 const SAMPLE_VALUES: usize = 256;
 const RANGE_VALUES: usize = 8;
@@ -47,6 +50,16 @@ pub fn write(values: &[i64], out: &mut Vec<u8>) {
 
 /// Follows the `choice` that was made for a similar series. If there is none, it weighs all ways and notes the best.
 pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
+    write_saving(0.0, values, choice, out);
+}
+
+/// The same in less time, and a few more bytes.
+pub fn write_quickly(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
+    write_saving(QUICK_PCO_BITS * values.len() as f64, values, choice, out);
+}
+
+/// `pco` must promise to save `worth_bits`.
+fn write_saving(worth_bits: f64, values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let Some(&first) = values.first() else { return };
     let (best, as_differences, pco) = match choice.filter(|_| values.len() > 1) {
         Some(Choice { as_differences, by_pco }) => {
@@ -54,7 +67,7 @@ pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) 
             let pco = (by_pco && series.method != CONSTANT).then(|| series.by_pco(series.bits)).flatten();
             (series, as_differences, pco)
         }
-        None => weigh(values),
+        None => weigh(values, worth_bits),
     };
     *choice = (best.method != CONSTANT).then_some(Choice { as_differences, by_pco: pco.is_some() });
     let flags = if as_differences { DIFFERENCES } else { 0 };
@@ -83,7 +96,7 @@ pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) 
 }
 
 /// The shorter of the values and their differences, whether it is the latter, and its bytes if `pco` does better yet.
-fn weigh(values: &[i64]) -> (Series, bool, Option<Vec<u8>>) {
+fn weigh(values: &[i64], worth_bits: f64) -> (Series, bool, Option<Vec<u8>>) {
     let plain = Series::new(values);
     if plain.method == CONSTANT {
         return (plain, false, None);
@@ -91,7 +104,7 @@ fn weigh(values: &[i64]) -> (Series, bool, Option<Vec<u8>>) {
     let differences = Series::of_differences(values);
     let (simple_bits, pco_bits) = (plain.bits.min(differences.bits), [plain.pco_bits(), differences.pco_bits()]);
     let (mut differ, mut pco) = (differences.bits < plain.bits, None);
-    if pco_bits[0].min(pco_bits[1]) < simple_bits as f64 * PCO_WORTH {
+    if pco_bits[0].min(pco_bits[1]) < (simple_bits as f64 * PCO_WORTH).min(simple_bits as f64 - worth_bits) {
         pco = if pco_bits[1] < pco_bits[0] { &differences } else { &plain }.by_pco(simple_bits);
         differ = if pco.is_some() { pco_bits[1] < pco_bits[0] } else { differ };
     }

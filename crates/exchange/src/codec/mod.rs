@@ -3,8 +3,11 @@
 //! Nearly everything is turned into series of integers, so that one encoder, `integers`, does most of the work.
 
 mod bits;
+mod dictionary;
 mod integers;
+mod keys;
 mod order;
+mod pattern;
 mod strings;
 #[cfg(test)]
 mod tests;
@@ -19,12 +22,13 @@ use arrow::{
 };
 use bytes::Bytes;
 use model::{
-    Error, Result, SqlState,
+    ClusterVersion, Error, Result, SqlState,
     form::{self, Form, flatten, flatten_batch},
 };
 
 use bits::{Input, write_varint};
 use integers::Choice;
+use keys::{Hints, KeyColumn};
 
 /// Keeps a garbled row count from becoming an allocation. No batch comes near it.
 const MAX_ROWS: usize = 1 << 26;
@@ -36,64 +40,67 @@ const SAMPLE_ROWS: usize = 512;
 const WEIGHED_ROWS: usize = 16_384;
 const FOLLOWING_FRAMES: usize = 31;
 
-/// Encodes the rows in their order.
+/// Encodes the rows in their order, for a node of any version.
 pub fn encode(batch: &RecordBatch) -> Bytes {
-    Encoder::default().write(batch.columns(), batch.num_rows())
+    Encoder::new(ClusterVersion::V1, true).encode(batch).expect("only a change of order can fail")
 }
 
-/// Encodes the rows in whichever order is likely to take the fewest bytes.
+/// Encodes the rows in whichever order is likely to take the fewest bytes, for a node of any version.
 pub fn encode_in_any_order(batch: &RecordBatch) -> Result<Bytes> {
-    Encoder::default().encode_in_any_order(batch)
+    Encoder::new(ClusterVersion::V1, false).encode(batch)
 }
 
 /// For frames that are alike, as those that a shuffle cuts from one buffer are. Choosing the order and the methods for a
 /// small frame takes most of its time, so it is done for one and followed for the next few. Any choice gives the same rows.
-#[derive(Default)]
 pub struct Encoder {
+    /// Every receiver has at least this version.
+    version: ClusterVersion,
+    keeps_order: bool,
     /// The rows of the frame that was weighed last, and how many may still follow it.
     weighed_rows: usize,
     following_frames: usize,
     sorted_by: Option<usize>,
-    choices: Vec<Option<Choice>>,
-    keeps_order: bool,
+    choices: Vec<(Option<Choice>, Hints)>,
 }
 
 impl Encoder {
-    pub fn new(keeps_order: bool) -> Self {
-        Self { keeps_order, ..Self::default() }
+    /// Unless it `keeps_order`, the rows of each frame are sorted in whichever way makes it smallest.
+    pub fn new(version: ClusterVersion, keeps_order: bool) -> Self {
+        Self { version, keeps_order, weighed_rows: 0, following_frames: 0, sorted_by: None, choices: Vec::new() }
     }
 
-    pub fn encode_in_any_order(&mut self, batch: &RecordBatch) -> Result<Bytes> {
-        let (mut columns, rows): (Vec<_>, _) = (batch.columns().iter().map(writable).collect(), batch.num_rows());
+    pub fn encode(&mut self, batch: &RecordBatch) -> Result<Bytes> {
+        let (columns, rows): (Vec<_>, _) = (batch.columns().iter().map(writable).collect(), batch.num_rows());
         let is_alike = (self.weighed_rows / 2 + 1..WEIGHED_ROWS.min(2 * self.weighed_rows)).contains(&rows);
-        let order = if self.following_frames > 0 && is_alike {
-            self.following_frames -= 1;
-            self.sorted_by.and_then(|key| order::by(&columns[key]))
+        let follows = self.following_frames > 0 && is_alike;
+        if !follows {
+            let fresh = Self::new(self.version, self.keeps_order);
+            *self = Self { weighed_rows: rows, following_frames: FOLLOWING_FRAMES + 1, ..fresh };
+        }
+        self.following_frames -= 1;
+        self.choices.resize(columns.len(), Default::default());
+        let has_keys = self.version >= ClusterVersion::V7;
+        let as_key = |(column, (_, hints)): (_, &mut (_, _))| has_keys.then(|| KeyColumn::new(column, hints)).flatten();
+        let keys = Vec::from_iter(columns.iter().zip(&mut self.choices).map(as_key));
+        let sort_key = |at: usize| keys[at].as_ref().and_then(KeyColumn::sort_key).unwrap_or(columns[at].clone());
+        let order = if follows || self.keeps_order {
+            self.sorted_by.and_then(|at| order::by(&sort_key(at)))
         } else {
-            let (sorted_by, order) = (!self.keeps_order).then(|| order::best(&columns)).flatten().unzip();
-            *self = Self {
-                weighed_rows: rows,
-                following_frames: FOLLOWING_FRAMES,
-                sorted_by,
-                ..Self::new(self.keeps_order)
-            };
+            let order;
+            (self.sorted_by, order) = order::best(&Vec::from_iter((0..columns.len()).map(sort_key))).unzip();
             order
         };
-        if let Some(order) = order {
-            columns = columns.iter().map(|column| model::take(column, &order)).collect::<Result<_>>()?;
-        }
-        Ok(self.write(&columns, rows))
-    }
 
-    fn write(&mut self, columns: &[ArrayRef], rows: usize) -> Bytes {
         let mut out = Vec::new();
         write_varint(rows as u64, &mut out);
-        self.choices.resize(columns.len(), None);
-        columns
-            .iter()
-            .zip(&mut self.choices)
-            .for_each(|(column, choice)| write_column(&writable(column), choice, &mut out));
-        out.into_boxed_slice().into()
+        for ((column, key), (choice, hints)) in columns.iter().zip(keys).zip(&mut self.choices) {
+            match (key, &order) {
+                (Some(key), _) => key.write(order.as_ref(), hints, &mut out),
+                (None, Some(order)) => write_column(&model::take(column, order)?, choice, &mut out),
+                (None, None) => write_column(column, choice, &mut out),
+            }
+        }
+        Ok(out.into_boxed_slice().into())
     }
 }
 
@@ -114,7 +121,9 @@ pub fn writable(column: &ArrayRef) -> ArrayRef {
 /// About what `batch` takes on the wire, judged by its first rows.
 pub fn estimate_bytes(batch: &RecordBatch) -> usize {
     let sample = batch.slice(0, batch.num_rows().min(SAMPLE_ROWS));
-    let bytes = encode_in_any_order(&sample).map_or(memory::batch_bytes(&sample), |frame| frame.len());
+    let bytes = Encoder::new(ClusterVersion::NEWEST, false)
+        .encode(&sample)
+        .map_or(memory::batch_bytes(&sample), |frame| frame.len());
     bytes * batch.num_rows() / sample.num_rows().max(1)
 }
 
@@ -170,12 +179,8 @@ fn write_column(column: &ArrayRef, choice: &mut Option<Choice>, out: &mut Vec<u8
             integers::write_as(column.as_primitive::<Decimal64Type>().values(), choice, out);
             integers::write(&[0][..column.len().min(1)], out);
         }
-        DataType::Decimal128(..) => write_wide(column.as_primitive::<Decimal128Type>().values(), choice, out),
-        DataType::FixedSizeBinary(16) => {
-            let uuids = column.as_fixed_size_binary().iter().flatten();
-            let words = uuids.map(|uuid| i128::from_be_bytes(uuid.try_into().expect("it has 16 bytes")));
-            write_wide(&words.collect::<Vec<_>>(), choice, out);
-        }
+        DataType::Decimal128(..) => write_wide(halves(column.as_primitive::<Decimal128Type>().values()), choice, out),
+        DataType::FixedSizeBinary(16) => write_wide(keys::uuid_halves(column.as_fixed_size_binary()), choice, out),
         DataType::Interval(_) => {
             let intervals = column.as_primitive::<IntervalMonthDayNanoType>().values();
             let parts: [fn(&IntervalMonthDayNano) -> i64; 3] =
@@ -222,8 +227,8 @@ fn read_column(input: &mut Input, ty: DataType, rows: usize) -> Result<ArrayRef>
             Arc::new(BooleanArray::new(values.into(), nulls))
         }
         DataType::FixedSizeBinary(16) => {
-            let words = spread(wide(series()?, series()?), nulls.as_ref());
-            let bytes: Vec<_> = words.into_iter().flat_map(i128::to_be_bytes).collect();
+            let words = spread(keys::read_uuids(input, count)?, nulls.as_ref());
+            let bytes = vectors::map(&words, i128::to_be_bytes).into_flattened();
             Arc::new(FixedSizeBinaryArray::try_new(16, bytes.into(), nulls)?)
         }
         DataType::Utf8 | DataType::Binary | DataType::LargeBinary => strings::read(input, &ty, count, nulls)?,
@@ -263,10 +268,14 @@ fn spread<T: Copy + Default>(values: Vec<T>, nulls: Option<&NullBuffer>) -> Vec<
 }
 
 /// The signed low words and then what remains, which for nearly all decimals is a series of zeros.
-fn write_wide(values: &[i128], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
-    let high = |&value: &i128| (value.wrapping_sub((value as i64).into()) >> 64) as i64;
-    integers::write_as(&vectors::map(values, |value| value as i64), choice, out);
-    integers::write(&values.iter().map(high).collect::<Vec<_>>(), out);
+fn halves(values: &[i128]) -> [Vec<i64>; 2] {
+    let high = |value: i128| (value.wrapping_sub((value as i64).into()) >> 64) as i64;
+    [vectors::map(values, |value| value as i64), vectors::map(values, high)]
+}
+
+fn write_wide([low, high]: [Vec<i64>; 2], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
+    integers::write_as(&low, choice, out);
+    integers::write(&high, out);
 }
 
 fn wide(low: Vec<i64>, high: Vec<i64>) -> Vec<i128> {

@@ -95,11 +95,14 @@ impl Numbers {
         const MOST_DIGIT_BITS: u32 = 11;
         let mut order: Vec<_> = (0..self.offsets.len() as u32).collect();
         // With many more counts than rows, clearing and adding them up would take longer than another pass.
-        let (bits, most_digit_bits) = (significant_bits(self.range), significant_bits(order.len() as u64) + 1);
+        let (all_bits, most_digit_bits) = (significant_bits(self.range), significant_bits(order.len() as u64) + 1);
+        // Of evenly spread keys, such as UUIDs, few agree in their first two digits.
+        let is_long = all_bits > 3 * most_digit_bits.min(MOST_DIGIT_BITS);
+        let bits = if is_long { all_bits.min(most_digit_bits + 6) } else { all_bits };
         let passes = bits.div_ceil(most_digit_bits.min(MOST_DIGIT_BITS));
         let digit_bits = bits.div_ceil(passes.max(1));
         let (mut next_order, mut starts) = (order.clone(), vec![0_u32; 1 << digit_bits]);
-        for shift in (0..passes).map(|pass| pass * digit_bits) {
+        for shift in (0..passes).map(|pass| all_bits - bits + pass * digit_bits) {
             let digits = vectors::map(&self.offsets, move |offset| (offset >> shift) as u16 & ((1 << digit_bits) - 1));
             starts.fill(0);
             digits.iter().for_each(|&digit| starts[usize::from(digit)] += 1);
@@ -110,6 +113,16 @@ impl Numbers {
                 *start += 1;
             }
             std::mem::swap(&mut order, &mut next_order);
+        }
+        if bits < all_bits {
+            let sorted = vectors::gather(&self.offsets, &order);
+            let mut start = 0;
+            for ties in sorted.chunk_by(|a, b| (a ^ b) >> (all_bits - bits) == 0) {
+                if !ties.is_sorted() {
+                    order[start..start + ties.len()].sort_by_key(|&row| self.offsets[row as usize]);
+                }
+                start += ties.len();
+            }
         }
         order
     }

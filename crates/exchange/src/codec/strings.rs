@@ -7,24 +7,21 @@ use arrow::{
     buffer::{NullBuffer, OffsetBuffer},
     datatypes::DataType,
 };
-use hashbrown::HashMap;
 use model::{Result, form, long_numeric};
 use zstd::bulk::{Compressor, Decompressor};
 
 use super::{
     bits::{Input, write_piece, write_varint},
+    dictionary::{Dictionary, TRIAL_ROWS},
     garbled,
     integers::{self, Choice},
-    spread,
+    pattern, spread,
 };
 
 const ZSTD_LEVEL: i32 = 1;
 
 /// Below this, zstd's header takes more than it saves.
 const ZSTD_MIN_BYTES: usize = 48;
-
-/// If this many strings in a row are all different, the rest are not worth hashing.
-const DICTIONARY_TRIAL_ROWS: usize = 1024;
 
 /// Copying this fixed size is one instruction, where copying a word's own length is a call.
 const SHORT_WORD_BYTES: usize = 16;
@@ -42,16 +39,26 @@ thread_local! {
 pub fn write(column: &ArrayRef, choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let (own_codes, values) = form::as_dictionary(column).map_or((None, column), |(codes, all)| (Some(codes), all));
     let values = as_bytes(values);
-    let Some((words, codes)) = dictionary(&values, own_codes) else {
-        let strings = as_bytes(&form::flatten(column));
+    let rows = own_codes.map_or_else(|| (0..values.len() as u32).collect(), |codes| codes.values().to_vec());
+    let gives_up = |words, seen| words > rows.len() * 2 / 3 || words == TRIAL_ROWS && seen == words;
+    let Some(found) = Dictionary::find(&rows, own_codes.map_or(0, |_| values.len()), |at| values.value(at), gives_up)
+    else {
         write_varint(0, out);
-        let offsets = strings.offsets();
-        let bytes = &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize];
-        return write_plain(offsets.lengths(), bytes, out);
+        return write_flat(&form::flatten(column), out);
     };
+    // Frequent strings get the small codes.
+    let Dictionary { words, codes } = found.sorted(|cell, rows| (Reverse(rows), values.value(cell as usize)));
+    let words = Vec::from_iter(words.iter().map(|word| values.value(word.0 as usize)));
     write_varint(words.len() as u64, out);
     write_plain(words.iter().map(|word| word.len()), &words.concat(), out);
     integers::write_as(&codes, choice, out);
+}
+
+/// The strings of a flat array without NULLs, one after another.
+pub fn write_flat(flat: &ArrayRef, out: &mut Vec<u8>) {
+    let strings = as_bytes(flat);
+    let offsets = strings.offsets();
+    write_plain(offsets.lengths(), &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize], out);
 }
 
 fn as_bytes(flat: &ArrayRef) -> BinaryArray {
@@ -113,36 +120,6 @@ fn look_up(word_lengths: &[usize], mut words: Vec<u8>, codes: &[u32]) -> Result<
     Ok((lengths, bytes))
 }
 
-/// The distinct strings and each row's code, unless most are distinct. Frequent strings get the small codes.
-///
-/// With `own_codes`, the `strings` are their entries, and each is hashed only once.
-fn dictionary<'a>(strings: &'a BinaryArray, own_codes: Option<&UInt32Array>) -> Option<(Vec<&'a [u8]>, Vec<i64>)> {
-    let (mut ids, mut words, rows) = (HashMap::new(), Vec::new(), own_codes.map_or(strings.len(), Array::len));
-    let (mut codes, mut id_of_entry) = (Vec::with_capacity(rows), vec![None; own_codes.map_or(0, |_| strings.len())]);
-    for row in 0..rows {
-        let mut id_of = |at: usize| {
-            *ids.entry(strings.value(at)).or_insert_with(|| {
-                words.push((Reverse(0), strings.value(at), words.len()));
-                words.len() - 1
-            })
-        };
-        let id = match own_codes.map(|codes| codes.value(row) as usize) {
-            Some(entry) => *id_of_entry[entry].get_or_insert_with(|| id_of(entry)),
-            None => id_of(row),
-        };
-        words[id].0.0 += 1;
-        codes.push(id as i64);
-        if words.len() > rows * 2 / 3 || words.len() == DICTIONARY_TRIAL_ROWS && codes.len() == words.len() {
-            return None;
-        }
-    }
-    words.sort_unstable();
-    let mut code_of_id = vec![0; words.len()];
-    words.iter().enumerate().for_each(|(code, &(_, _, id))| code_of_id[id] = code as i64);
-    codes.iter_mut().for_each(|code| *code = code_of_id[*code as usize]);
-    (!words.is_empty()).then(|| (words.into_iter().map(|(_, word, _)| word).collect(), codes))
-}
-
 /// The bytes are compressed exactly if there are fewer of them than the lengths add up to.
 fn write_plain(lengths: impl Iterator<Item = usize>, bytes: &[u8], out: &mut Vec<u8>) {
     integers::write(&lengths.map(|length| length as i64).collect::<Vec<_>>(), out);
@@ -152,6 +129,9 @@ fn write_plain(lengths: impl Iterator<Item = usize>, bytes: &[u8], out: &mut Vec
 }
 
 fn read_plain(input: &mut Input, count: usize) -> Result<(Vec<usize>, Vec<u8>)> {
+    if count > 0 && input.skips(pattern::MARK) {
+        return pattern::read(input, count, total_bytes);
+    }
     let lengths: Vec<_> = integers::read(input, count)?.into_iter().map(|length| length as usize).collect();
     let (total_bytes, piece) = (total_bytes(&lengths)?, input.piece()?);
     let bytes = match piece.len() == total_bytes {

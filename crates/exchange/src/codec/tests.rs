@@ -30,6 +30,8 @@ const TYPES: [Type; 15] = {
     ]
 };
 
+const VERSIONS: [ClusterVersion; 2] = [ClusterVersion::V6, ClusterVersion::NEWEST];
+
 /// Shapes that between them reach every method: constant, even, skewed, stepped, rising, and the extremes.
 fn number(shape: u8, seed: u64, row: usize) -> i64 {
     let random = remix(row as u64, seed);
@@ -86,6 +88,33 @@ fn batches() -> impl Strategy<Value = (Vec<Type>, RecordBatch)> {
     })
 }
 
+/// Each position has its own characters. Some texts end early, and a few may be near misses.
+fn patterned() -> impl Strategy<Value = RecordBatch> {
+    let alphabets =
+        ["-", "x", "\0", "0123456789", "0123456789abcdef", "0123456789ABCDEF", "9:", "/z", "ab", "\0\x7f", "07"];
+    let (pattern, rows) = (vec(select(alphabets.to_vec()), 0..100), prop_oneof![1..40_u64, 250..900_u64]);
+    let percents = [(); 2].map(|()| select(&[0, 0, 3, 50][..]));
+    let odd = select(&["", "", "", "é", "~"][..]);
+    (pattern, rows, any::<u64>(), percents, select(&[7, 100, u64::MAX][..]), odd).prop_map(
+        |(pattern, rows, seed, [null_percent, short_percent], distinct, odd)| {
+            let text = |row: u64| {
+                let own = remix(remix(row, seed) % distinct, seed);
+                let length =
+                    if own % 100 < short_percent { own as usize / 100 % (pattern.len() + 1) } else { pattern.len() };
+                let character = |(at, all): (u64, &&str)| all.as_bytes()[remix(own, at) as usize % all.len()] as char;
+                let text = String::from_iter((0..).zip(&pattern[..length]).map(character));
+                (remix(row, !seed) % 100 >= null_percent).then(|| text + if row == rows - 1 { odd } else { "" })
+            };
+            let texts = Arc::new(StringArray::from_iter((0..=rows).map(text)));
+            batch(&[Type::Text], vec![texts], rows as usize + 1).slice(1, rows as usize)
+        },
+    )
+}
+
+fn newest(batch: &RecordBatch, keeps_order: bool) -> Bytes {
+    Encoder::new(ClusterVersion::NEWEST, keeps_order).encode(batch).unwrap()
+}
+
 fn sorted_rows(batch: &RecordBatch) -> Vec<Vec<Value>> {
     let row = |row| batch.columns().iter().map(|column| Value::from_array(column, row)).collect();
     let mut rows: Vec<_> = (0..batch.num_rows()).map(row).collect();
@@ -108,15 +137,34 @@ proptest! {
         ty in select(&TYPES[..]),
         frames in vec((0..8_u8, any::<u64>(), select(&[0, 0, 50, 100][..])), 2..5),
         rows in prop_oneof![1..40_usize, 250..600_usize],
+        version in select(&VERSIONS[..]),
     ) {
-        let mut encoder = Encoder::default();
+        let mut encoder = Encoder::new(version, false);
         for (shape, seed, null_percent) in frames {
             let is_null = |row| remix(row as u64, !seed) % 100 < null_percent;
             let at = |row| if is_null(row) { Value::Null } else { value(ty, number(shape, seed, row)) };
             let batch = batch(&[ty], vec![Value::to_array(ty, &Vec::from_iter((0..rows).map(at)))], rows);
-            let decoded = decode(&encoder.encode_in_any_order(&batch).unwrap(), &schema_of([ty])).unwrap();
+            let decoded = decode(&encoder.encode(&batch).unwrap(), &schema_of([ty])).unwrap();
             prop_assert_eq!(sorted_rows(&decoded), sorted_rows(&batch));
         }
+    }
+
+    #[test]
+    fn the_newest_encodings_give_back_every_type_in_every_form((types, batch) in batches(), form in select(&Form::ALL[..])) {
+        let (other, schema) = (map_columns(&batch, |array| form.example(array)), schema_of(types.iter().copied()));
+        prop_assert_eq!(&decode(&newest(&other, true), &schema).unwrap(), &batch);
+        prop_assert_eq!(sorted_rows(&decode(&newest(&other, false), &schema).unwrap()), sorted_rows(&batch));
+    }
+
+    #[test]
+    fn texts_of_any_pattern_come_back(batch in patterned(), at: usize, byte: u8) {
+        let mut frame = newest(&batch, true).to_vec();
+        prop_assert_eq!(&decode(&frame, batch.schema_ref()).unwrap(), &batch);
+        prop_assert_eq!(sorted_rows(&decode(&newest(&batch, false), batch.schema_ref()).unwrap()), sorted_rows(&batch));
+        let at = at % frame.len();
+        prop_assert!(decode(&frame[..at], batch.schema_ref()).is_err());
+        frame[at] = byte;
+        let _ = decode(&frame, batch.schema_ref());
     }
 
     #[test]
@@ -126,8 +174,8 @@ proptest! {
     }
 
     #[test]
-    fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8) {
-        let mut frame = encode(&batch).to_vec();
+    fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8, version in select(&VERSIONS[..])) {
+        let mut frame = Encoder::new(version, true).encode(&batch).unwrap().to_vec();
         let at = at % frame.len();
         prop_assert!(decode(&frame[..at], &schema_of(types.iter().copied())).is_err());
         frame[at] = byte;
@@ -170,7 +218,22 @@ fn an_encoder_that_keeps_the_order_does_so_where_another_would_be_smaller() {
     let keys = arrow::array::Int64Array::from_iter_values((0..1000).map(|row| row * 7919 % 1009));
     let batch = RecordBatch::try_new(model::schema_of([model::Type::BigInt]), vec![Arc::new(keys)]).unwrap();
     for keeps_order in [false, true] {
-        let frame = Encoder::new(keeps_order).encode_in_any_order(&batch).unwrap();
+        let frame = Encoder::new(ClusterVersion::NEWEST, keeps_order).encode(&batch).unwrap();
         assert_eq!(decode(&frame, batch.schema_ref()).unwrap() == batch, keeps_order);
     }
+}
+
+#[test]
+fn keys_take_little_more_than_their_entropy() {
+    const ROWS: u64 = 4096;
+    let wide = |row| u128::from(remix(row, 1)) << 64 | u128::from(remix(row, 2));
+    let bits = |ty, value: &dyn Fn(u64) -> Value| {
+        let rows = batch(&[ty], vec![Value::to_array(ty, &Vec::from_iter((0..ROWS).map(value)))], ROWS as usize);
+        newest(&rows, false).len() as f64 * 8.0 / ROWS as f64
+    };
+    // The order of so many rows is worth 10.5 bits of each.
+    assert!(bits(Type::Text, &|row| Value::Text(format!("{:032x}", wide(row)))) < 119.0);
+    assert!(bits(Type::Text, &|row| Value::Text(format!("order-{:012}-EU", wide(row) % 10_u128.pow(12)))) < 33.0);
+    assert!(bits(Type::Uuid, &|row| Value::Bytes(wide(row).to_be_bytes().into())) < 119.0);
+    assert!(bits(Type::Uuid, &|row| Value::Bytes(wide(remix(row, 3) % 256).to_be_bytes().into())) < 10.0);
 }

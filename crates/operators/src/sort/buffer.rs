@@ -2,18 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::{
-    array::{Array, ArrayRef, AsArray, PrimitiveArray, RecordBatch},
-    compute::interleave,
-    datatypes::*,
-    row::Rows,
-};
+use arrow::array::RecordBatch;
 use futures::{StreamExt, stream};
-use model::{Batches, Result};
+use model::{Batches, Place, Result, interleave};
 
 use super::{
     order::{Order, Threshold},
-    packed::{Place, sorted_places},
+    ordinals::sorted_places,
 };
 use crate::{
     batch::{Widths, compact, fitting_rows, new_batch},
@@ -23,16 +18,16 @@ use crate::{
 pub struct Buffer {
     order: Arc<Order>,
     batches: Vec<RecordBatch>,
-    keys: Vec<Rows>,
     rows: usize,
     held_bytes: usize,
+    /// What sorting may take for keys. It is a part of `held_bytes`.
     key_bytes: usize,
     budget: Budget,
 }
 
 impl Buffer {
     pub fn new(order: Arc<Order>, budget: Budget) -> Self {
-        Self { order, batches: Vec::new(), keys: Vec::new(), rows: 0, held_bytes: 0, key_bytes: 0, budget }
+        Self { order, batches: Vec::new(), rows: 0, held_bytes: 0, key_bytes: 0, budget }
     }
 
     pub fn rows(&self) -> usize {
@@ -49,12 +44,11 @@ impl Buffer {
             return Ok(true);
         }
         let batch = compact(batch)?;
-        let keys = self.order.keys(&batch)?;
+        let key_bytes = self.order.most_key_bytes(&batch);
         self.rows += batch.num_rows();
-        self.held_bytes += memory::held_bytes(&batch) + keys.size() + batch.num_rows() * size_of::<Place>();
-        self.key_bytes += keys.size();
+        self.held_bytes += memory::held_bytes(&batch) + key_bytes + batch.num_rows() * size_of::<Place>();
+        self.key_bytes += key_bytes;
         self.batches.push(batch);
-        self.keys.push(keys);
         Ok(self.fits())
     }
 
@@ -76,11 +70,10 @@ impl Buffer {
         if copy_bytes > limits.floor_bytes && !self.budget.try_resize(self.held_bytes + copy_bytes) {
             return Ok(None);
         }
-        let mut entries = sorted_places(&self.keys)?;
+        let mut entries = sorted_places(&self.order, &self.batches)?;
         let last = entries[count - 1];
         let threshold = Threshold::new(&self.order, &self.batches[last.batch as usize], last.row as usize)?;
         entries.truncate(count);
-        self.keys.clear();
         (self.rows, self.held_bytes, self.key_bytes) = (0, 0, 0);
         let kept: Result<Vec<_>> = gather(std::mem::take(&mut self.batches), entries, limits.clone()).collect();
         kept?.into_iter().try_for_each(|batch| self.push(batch).map(drop))?;
@@ -89,7 +82,7 @@ impl Buffer {
 
     /// Sorts now, and copies rows as they are read.
     pub fn into_sorted(self, limits: &Limits) -> Result<Batches> {
-        let entries = sorted_places(&self.keys)?;
+        let entries = sorted_places(&self.order, &self.batches)?;
         let Self { batches, mut budget, held_bytes, key_bytes, .. } = self;
         budget.resize(held_bytes - key_bytes);
         let held_until_dropped = move |_: &_| _ = &budget;
@@ -108,39 +101,14 @@ pub fn gather(
         let bytes_of = |at: usize| widths[entries[at].batch as usize].of(entries[at].row as usize);
         let entries = &entries[start..][..fitting_rows(start..entries.len(), most_bytes, bytes_of, &limits)];
         start += entries.len();
-        let places: Vec<_> = entries.iter().map(|entry| (entry.batch as usize, entry.row as usize)).collect();
-        (!places.is_empty()).then(|| interleave_rows(&batches, &places))
+        (!entries.is_empty()).then(|| interleave_rows(&batches, entries))
     })
 }
 
-/// The rows at `places`, each of which is a batch and a row in it.
-pub fn interleave_rows(batches: &[RecordBatch], places: &[(usize, usize)]) -> Result<RecordBatch> {
+pub fn interleave_rows(batches: &[RecordBatch], places: &[Place]) -> Result<RecordBatch> {
     let column = |at| {
-        let arrays = Vec::from_iter(batches.iter().map(|batch| batch.column(at).as_ref()));
-        match arrays[0].data_type() {
-            _ if arrays.iter().any(|array| array.null_count() > 0) => interleave(&arrays, places),
-            DataType::Int32 => Ok(interleave_numbers::<Int32Type>(&arrays, places)),
-            DataType::Date32 => Ok(interleave_numbers::<Date32Type>(&arrays, places)),
-            DataType::Int64 => Ok(interleave_numbers::<Int64Type>(&arrays, places)),
-            DataType::Float64 => Ok(interleave_numbers::<Float64Type>(&arrays, places)),
-            DataType::Decimal128(..) => Ok(interleave_numbers::<Decimal128Type>(&arrays, places)),
-            _ => interleave(&arrays, places),
-        }
+        memory::check()?;
+        interleave(&Vec::from_iter(batches.iter().map(|batch| batch.column(at).as_ref())), places)
     };
-    let arrays = (0..batches[0].num_columns()).map(|at| memory::check().and(Ok(column(at)?))).collect::<Result<_>>()?;
-    new_batch(batches[0].schema_ref(), arrays, places.len())
-}
-
-/// For arrays without NULLs. A run is far larger than the processor's cache, so values are asked for ahead.
-fn interleave_numbers<T: ArrowPrimitiveType>(arrays: &[&dyn Array], places: &[(usize, usize)]) -> ArrayRef {
-    const AHEAD_ROWS: usize = 48;
-    let values = Vec::from_iter(arrays.iter().map(|array| &array.as_primitive::<T>().values()[..]));
-    let picked = places.iter().enumerate().map(|(at, &(batch, row))| {
-        let (later_batch, later_row) = places[(at + AHEAD_ROWS).min(places.len() - 1)];
-        vectors::prefetch(values[later_batch], later_row);
-        values[batch][row]
-    });
-    Arc::new(
-        PrimitiveArray::<T>::new(Vec::from_iter(picked).into(), None).with_data_type(arrays[0].data_type().clone()),
-    )
+    new_batch(batches[0].schema_ref(), (0..batches[0].num_columns()).map(column).collect::<Result<_>>()?, places.len())
 }

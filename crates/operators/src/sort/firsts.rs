@@ -75,7 +75,7 @@ pub fn exactly(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limit
     };
     match limits.workers == 1 {
         true => Ok(vec![compute(input, limits)?]),
-        false => shares::run(&columns, &top.partition, input, limits, compute),
+        false => shares::run(&columns, &top.partition, input, limits, move |input, _, limits| compute(input, limits)),
     }
 }
 

@@ -5,21 +5,23 @@
 use std::{collections::BinaryHeap, ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch},
+    array::{ArrayRef, RecordBatch},
     buffer::BooleanBuffer,
-    compute::filter_record_batch,
 };
-use model::{Column, Result, Type, plan::TopOfEach};
+use model::{Column, Result, Type, form, plan::TopOfEach};
 
-use super::Order;
+use super::{Order, ranges::prefix};
 use crate::{
     aggregate::{Keys, MOST_GROUPS, SCRATCH_BYTES_PER_ROW},
-    batch::{compact, positions},
+    batch::{compact, positions, take_rows},
     limits::Budget,
 };
 
 /// What a key in a heap takes beside its bytes: its allocation, and its place there.
 const KEY_OVERHEAD_BYTES: usize = 96;
+
+/// The leaders of many partitions are far larger than the processor's cache, so each is asked for this many rows ahead.
+const AHEAD_ROWS: usize = 16;
 
 /// What is wanted, in terms of positions in the input.
 pub struct Rule {
@@ -109,13 +111,13 @@ impl Leaders {
             Ok(self.partitions.groups_of(&keys, batch.num_rows(), false))
         })?;
         self.best.resize(self.partitions.groups());
-        let kept = self.rule.test(&batch, |row, key| self.best.offer(groups[row] as usize, key))?;
+        let kept = self.rule.test(&batch, |row, key| self.best.offer(&groups[row..], key))?;
         self.keep(batch, groups, kept)?;
         // Better rows have come since the earlier ones were kept.
         if self.rows > 2 * self.checked_rows.max(self.best_rows()) && self.rows_bytes > 2 * model::BATCH_BYTES {
             (self.rows, self.rows_bytes) = (0, 0);
             for (batch, groups) in std::mem::take(&mut self.batches) {
-                let kept = self.rule.test(&batch, |row, key| self.best.admits(groups[row] as usize, key))?;
+                let kept = self.rule.test(&batch, |row, key| self.best.admits(&groups[row..], key))?;
                 self.keep(batch, groups, kept)?;
             }
             self.checked_rows = self.rows;
@@ -126,8 +128,9 @@ impl Leaders {
     /// A copy pays only if it leaves out most rows. Any others that must go are dropped at the end.
     fn keep(&mut self, mut batch: RecordBatch, mut groups: Vec<u32>, kept: BooleanBuffer) -> Result<()> {
         if kept.count_set_bits() <= batch.num_rows() / 4 * 3 {
-            groups = kept.set_indices().map(|row| groups[row]).collect();
-            batch = filter_record_batch(&batch, &BooleanArray::new(kept, None))?;
+            let rows = form::positions(&kept);
+            groups = vectors::gather(&groups, &rows);
+            batch = take_rows(&batch, rows)?;
         }
         if batch.num_rows() > 0 {
             let batch = compact(batch)?;
@@ -146,9 +149,9 @@ impl Leaders {
         let first_rows = move |(batch, groups): (RecordBatch, Vec<u32>)| {
             let kept = rule.test(&batch, |row, key| {
                 let group = groups[row] as usize;
-                best.admits(group, key) && (with_ties || !std::mem::replace(&mut is_served[group], true))
+                best.admits(&groups[row..], key) && (with_ties || !std::mem::replace(&mut is_served[group], true))
             })?;
-            Ok(filter_record_batch(&batch, &BooleanArray::new(kept, None))?)
+            if kept.count_set_bits() == kept.len() { Ok(batch) } else { take_rows(&batch, form::positions(&kept)) }
         };
         batches.into_iter().map(first_rows)
     }
@@ -157,52 +160,71 @@ impl Leaders {
 /// The best keys of each partition.
 enum Best {
     /// A key that gives way to a longer one stays in `bytes`.
-    One { bytes: Vec<u8>, places: Vec<Option<Range<usize>>> },
+    One { bytes: Vec<u8>, places: Vec<Leader> },
     /// Each heap has its worst key on top.
     Several { count: usize, heaps: Vec<BinaryHeap<Vec<u8>>>, keys: usize, keys_bytes: usize },
+}
+
+/// The best key of one partition. Its first bytes mostly decide, and spare a look at the rest.
+#[derive(Clone)]
+struct Leader {
+    /// Until there is a key, it is greater than that of any.
+    prefix: u128,
+    key: Range<usize>,
+}
+
+impl Leader {
+    #[inline(always)]
+    fn of<'a>(all: &'a [Self], groups: &[u32]) -> &'a Self {
+        vectors::prefetch(all, groups.get(AHEAD_ROWS).map_or(0, |&later| later as usize));
+        &all[groups[0] as usize]
+    }
+
+    #[inline(always)]
+    fn admits(&self, key: &[u8], bytes: &[u8]) -> bool {
+        let own = prefix(key);
+        own < self.prefix || own == self.prefix && (self.key.is_empty() || key <= &bytes[self.key.clone()])
+    }
 }
 
 impl Best {
     fn held_bytes(&self) -> usize {
         match self {
-            Self::One { bytes, places } => bytes.capacity() + places.capacity() * size_of::<Option<Range<usize>>>(),
+            Self::One { bytes, places } => bytes.capacity() + places.capacity() * size_of::<Leader>(),
             Self::Several { heaps, keys_bytes, .. } => heaps.capacity() * KEY_OVERHEAD_BYTES + keys_bytes,
         }
     }
 
     fn resize(&mut self, groups: usize) {
         match self {
-            Self::One { places, .. } => places.resize(groups, None),
+            Self::One { places, .. } => places.resize(groups, Leader { prefix: u128::MAX, key: 0..0 }),
             Self::Several { heaps, .. } => heaps.resize_with(groups, BinaryHeap::new),
         }
     }
 
-    /// Whether a key that was offered is still among the best, or ties with one of them.
+    /// Whether a key that was offered is still among the best, or ties with one of them. `groups` starts with its own.
     #[inline]
-    fn admits(&self, group: usize, key: &[u8]) -> bool {
+    fn admits(&self, groups: &[u32], key: &[u8]) -> bool {
         match self {
-            Self::One { bytes, places } => places[group].clone().is_none_or(|best| key <= &bytes[best]),
-            Self::Several { heaps, .. } => heaps[group].peek().is_none_or(|worst| key <= &worst[..]),
+            Self::One { bytes, places } => Leader::of(places, groups).admits(key, bytes),
+            Self::Several { heaps, .. } => heaps[groups[0] as usize].peek().is_none_or(|worst| key <= &worst[..]),
         }
     }
 
     /// Says the same of a new key.
     #[inline]
-    fn offer(&mut self, group: usize, key: &[u8]) -> bool {
+    fn offer(&mut self, groups: &[u32], key: &[u8]) -> bool {
+        let group = groups[0] as usize;
         match self {
             Self::One { bytes, places } => {
-                let start = match places[group].clone() {
-                    Some(best) if key > &bytes[best.clone()] => return false,
-                    Some(best) if key.len() <= best.len() => {
-                        bytes[best.start..][..key.len()].copy_from_slice(key);
-                        best.start
-                    }
-                    _ => {
-                        bytes.extend_from_slice(key);
-                        bytes.len() - key.len()
-                    }
-                };
-                places[group] = Some(start..start + key.len());
+                let best = Leader::of(places, groups);
+                if !best.admits(key, bytes) {
+                    return false;
+                }
+                let start = if key.len() <= best.key.len() { best.key.start } else { bytes.len() };
+                bytes.resize(bytes.len().max(start + key.len()), 0);
+                bytes[start..][..key.len()].copy_from_slice(key);
+                places[group] = Leader { prefix: prefix(key), key: start..start + key.len() };
                 true
             }
             Self::Several { count, heaps, keys, keys_bytes } => {

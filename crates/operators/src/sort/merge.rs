@@ -8,12 +8,12 @@ use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 use arrow::{array::RecordBatch, row::OwnedRow};
 use async_stream::try_stream;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesOrdered};
-use model::{Batches, Result};
+use model::{Batches, Place, Result};
 
 use super::{
     buffer::{gather, interleave_rows},
     order::Order,
-    packed::{Place, sorted_places},
+    ordinals::sorted_places,
 };
 use crate::{
     limits::{Budget, Limits},
@@ -79,7 +79,7 @@ fn sort(
 ) -> Result<impl Iterator<Item = Result<RecordBatch>> + use<>> {
     let places = match &pieces[..] {
         [sorted] => (0..sorted.num_rows() as u32).map(|row| Place { batch: 0, row }).collect(),
-        _ => sorted_places(&pieces.iter().map(|piece| order.keys(piece)).collect::<Result<Vec<_>>>()?)?,
+        _ => sorted_places(order, &pieces)?,
     };
     Ok(gather(pieces, places, limits.clone()))
 }
@@ -146,11 +146,14 @@ impl Cutter {
         let mut cuts: Vec<_> = batches.iter().map(|batch| 0..batch.num_rows() - 1).collect();
         loop {
             let open = cuts.iter().enumerate().filter(|(_, cut)| !cut.is_empty());
-            let middles: Vec<_> = open.map(|(batch, cut)| (batch, cut.start.midpoint(cut.end))).collect();
+            let middles: Vec<_> = open
+                .map(|(batch, cut)| Place { batch: batch as u32, row: cut.start.midpoint(cut.end) as u32 })
+                .collect();
             if middles.is_empty() {
                 break;
             }
-            for (&(batch, row), key) in middles.iter().zip(&self.order.keys(&interleave_rows(&batches, &middles)?)?) {
+            for (middle, key) in middles.iter().zip(&self.order.keys(&interleave_rows(&batches, &middles)?)?) {
+                let (batch, row) = (middle.batch as usize, middle.row as usize);
                 cuts[batch] = if key < bound.row() { row + 1..cuts[batch].end } else { cuts[batch].start..row };
             }
         }

@@ -8,6 +8,7 @@ pub mod firsts;
 mod leaders;
 mod merge;
 mod order;
+mod ordinals;
 mod packed;
 pub mod ranges;
 

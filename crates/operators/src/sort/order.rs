@@ -3,18 +3,21 @@
 use std::collections::HashSet;
 
 use arrow::{
-    array::{ArrayRef, BooleanArray, RecordBatch},
+    array::{ArrayRef, BooleanArray, RecordBatch, UInt32Array},
     buffer::BooleanBuffer,
     compute::{SortOptions, filter_record_batch},
     row::{OwnedRow, RowConverter, Rows, SortField},
 };
-use model::{Column, Comparison, Result, SortKey, Type};
+use model::{Column, Comparison, Result, SortKey, Type, form};
 
-use crate::batch::{canonical_columns, position, take_rows};
+use crate::{
+    batch::{canonical_arrays, canonical_columns, position, take_rows},
+    cells::width_bytes,
+};
 
 pub struct Order {
     positions: Vec<usize>,
-    first_options: SortOptions,
+    options: Vec<SortOptions>,
     first_type: Type,
     converter: RowConverter,
 }
@@ -28,7 +31,7 @@ impl Order {
         let field = |key: &&SortKey| SortField::new_with_options(key.column.ty.arrow(), Self::options(key));
         Ok(Self {
             positions: keys.iter().map(|key| position(columns, key.column)).collect::<Result<_>>()?,
-            first_options: Self::options(keys[0]),
+            options: keys.iter().map(|key| Self::options(key)).collect(),
             first_type: keys[0].column.ty,
             converter: RowConverter::new(keys.iter().map(field).collect())?,
         })
@@ -41,6 +44,29 @@ impl Order {
     pub fn keys(&self, batch: &RecordBatch) -> Result<Rows> {
         memory::check_room_for(batch)?;
         Ok(self.converter.convert_columns(&canonical_columns(batch, &self.positions))?)
+    }
+
+    pub fn keys_of_rows(&self, batch: &RecordBatch, rows: &[u32]) -> Result<Rows> {
+        let rows = UInt32Array::from(rows.to_vec());
+        let arrays = self.positions.iter().map(|&at| expression::take(batch.column(at), &rows));
+        Ok(self.converter.convert_columns(&canonical_arrays(&arrays.collect::<Result<Vec<_>>>()?))?)
+    }
+
+    /// The most that the `keys` of a flat batch take. Arrow pads a string to blocks of 8 bytes, and after four of those of 32.
+    pub fn most_key_bytes(&self, batch: &RecordBatch) -> usize {
+        let of_column = |array: &ArrayRef| match width_bytes(array.data_type()) {
+            Some(width) => (width + 1) * array.len(),
+            None => {
+                form::varying_bytes(array) * 9 / 8 + array.len() * if form::longest_bytes(array) > 32 { 38 } else { 10 }
+            }
+        };
+        let values_bytes: usize = self.positions.iter().map(|&at| of_column(batch.column(at))).sum();
+        values_bytes + (batch.num_rows() + 1) * size_of::<usize>() + size_of::<Rows>()
+    }
+
+    /// The position of each key among the columns, and its direction.
+    pub fn columns(&self) -> impl Iterator<Item = (usize, SortOptions)> {
+        self.positions.iter().copied().zip(self.options.iter().copied())
     }
 }
 
@@ -64,15 +90,15 @@ impl Threshold {
         if self.first_column.is_valid(0) {
             let sides = [batch.column(order.positions[0]).clone(), self.first_column.clone()];
             let comparison =
-                if order.first_options.descending { Comparison::GreaterOrEqual } else { Comparison::LessOrEqual };
+                if order.options[0].descending { Comparison::GreaterOrEqual } else { Comparison::LessOrEqual };
             let (mut possible, nulls) =
                 expression::compare_in_any_form(comparison, sides, order.first_type)?.into_parts();
             if let Some(valid) = nulls.as_ref().map(|nulls| nulls.inner()) {
-                possible = if order.first_options.nulls_first { &possible | &!valid } else { &possible & valid };
+                possible = if order.options[0].nulls_first { &possible | &!valid } else { &possible & valid };
             }
             batch = filter_record_batch(&batch, &BooleanArray::new(possible, None))?;
         }
-        let batch = model::form::flatten_batch(batch);
+        let batch = form::flatten_batch(batch);
         let keys = order.keys(&batch)?;
         let before = BooleanBuffer::collect_bool(batch.num_rows(), |row| keys.row(row) < self.key.row());
         Ok(filter_record_batch(&batch, &BooleanArray::new(before, None))?)

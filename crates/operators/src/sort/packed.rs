@@ -5,7 +5,7 @@
 //! sorted in the same way, by the bits that vary among them.
 
 use arrow::row::Rows;
-use model::Result;
+use model::{Place, Result};
 
 /// One pass looks at this many words of each key.
 const WORDS: usize = 4;
@@ -14,26 +14,45 @@ const WORD_BYTES: usize = size_of::<u64>();
 /// So few rows are sorted sooner by comparing their keys.
 const MOST_COMPARED_ROWS: usize = 12;
 
+/// How the lowest bits of a word tell the place of its row.
 #[derive(Clone, Copy)]
-#[repr(align(8))]
-pub struct Place {
-    pub batch: u32,
-    pub row: u32,
+pub struct Layout {
+    row_bits: u32,
+    pub place_bits: u32,
+}
+
+impl Layout {
+    /// For batches with so many rows.
+    pub fn new(rows: impl ExactSizeIterator<Item = usize>) -> Self {
+        let bits_for = |count: usize| count.next_power_of_two().ilog2();
+        let (batch_bits, row_bits) = (bits_for(rows.len()), bits_for(rows.max().unwrap_or(0)));
+        Self { row_bits, place_bits: row_bits + batch_bits }
+    }
+
+    /// A word for each row, with only its place.
+    pub fn entries(self, rows: impl Iterator<Item = usize> + Clone) -> Vec<u64> {
+        let mut all = Vec::with_capacity(rows.clone().sum());
+        for (batch, rows) in (0_u64..).zip(rows) {
+            all.extend((0..rows as u64).map(|row| batch << self.row_bits | row));
+        }
+        all
+    }
+
+    #[inline(always)]
+    pub fn place(self, entry: u64) -> Place {
+        let low_bits = |count: u32| entry & ((1 << count) - 1);
+        Place { batch: (low_bits(self.place_bits) >> self.row_bits) as u32, row: low_bits(self.row_bits) as u32 }
+    }
 }
 
 /// The places of all rows, in the order of their keys. `keys` has those of each batch.
 pub fn sorted_places(keys: &[Rows]) -> Result<Vec<Place>> {
-    let bits_for = |count: usize| count.next_power_of_two().ilog2();
-    let row_bits = bits_for(keys.iter().map(Rows::num_rows).max().unwrap_or(0));
-    let place_bits = row_bits + bits_for(keys.len());
-    let (row_mask, place_mask) = ((1 << row_bits) - 1, (1 << place_bits) - 1);
-    let place = |entry: u64| Place { batch: ((entry & place_mask) >> row_bits) as u32, row: (entry & row_mask) as u32 };
+    let layout = Layout::new(keys.iter().map(Rows::num_rows));
+    let (place_bits, place_mask) = (layout.place_bits, (1 << layout.place_bits) - 1);
+    let place = |entry: u64| layout.place(entry);
     let key = |entry: u64| keys[place(entry).batch as usize].row(place(entry).row as usize).data();
 
-    let mut all = Vec::with_capacity(keys.iter().map(Rows::num_rows).sum());
-    for (batch, keys) in (0_u64..).zip(keys) {
-        all.extend((0..keys.num_rows() as u64).map(|row| batch << row_bits | row));
-    }
+    let mut all = layout.entries(keys.iter().map(Rows::num_rows));
     // Ranges that are not sorted yet, each with how many bytes its keys are known to share.
     let mut unsorted = vec![(0..all.len(), 0)];
     while let Some((range, offset)) = unsorted.pop() {

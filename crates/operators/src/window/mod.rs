@@ -6,11 +6,14 @@
 
 mod call;
 mod frame;
+mod numbered;
 mod numbering;
 pub mod shares;
 mod side_by_side;
 mod sliding;
 mod tape;
+
+use std::sync::Arc;
 
 use async_stream::try_stream;
 use model::{
@@ -19,7 +22,7 @@ use model::{
     plan::Plan,
 };
 
-use self::{call::Call, frame::Places, tape::Tape};
+use self::{call::Call, frame::Places, numbered::Numbered, tape::Tape};
 use crate::{
     batch::{Projection, positions},
     limits::Limits,
@@ -61,10 +64,24 @@ fn by_sorting(
     };
     // The text of one frame may need all the memory that there is.
     let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
-    match window.partition.is_empty() || joins_texts {
-        true => Ok(vec![compute(input, limits)?]),
-        false => shares::run(columns, &window.partition, input, limits, compute),
+    if window.partition.is_empty() || joins_texts {
+        return Ok(vec![compute(input, limits)?]);
     }
+    let (numbered, output) = (Numbered::new(window, columns, output)?.map(Arc::new), output.to_vec());
+    shares::run(columns, &window.partition, input, limits, move |input, size, limits| {
+        let Some(numbered) = &numbered else { return compute(input, limits) };
+        let Numbered { columns, window, .. } = &**numbered;
+        match numbered.try_number(input, size, limits) {
+            Ok(input) => on_one_tape(
+                columns.clone(),
+                window.clone(),
+                projection_to(&output, columns, window)?,
+                input,
+                limits.clone(),
+            ),
+            Err(input) => compute(input, limits),
+        }
+    })
 }
 
 /// `input` has whole partitions.

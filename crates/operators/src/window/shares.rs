@@ -22,13 +22,19 @@ use crate::{
 /// Starting a share's sort and calls costs about as much as a few hundred rows do.
 const LEAST_BATCHES_PER_SHARE: usize = 1;
 
-/// `compute` is given the streams of a share, and the number of rows in all others.
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    pub rows: usize,
+    pub bytes: usize,
+}
+
+/// `compute` is given the streams of a share, and its size.
 pub fn run(
     columns: &[Column],
     keys: &[Column],
     input: Vec<Batches>,
     limits: &Limits,
-    compute: impl Fn(Vec<Batches>, &Limits) -> Result<Batches> + Send + Sync + 'static,
+    compute: impl Fn(Vec<Batches>, Size, &Limits) -> Result<Batches> + Send + Sync + 'static,
 ) -> Result<Vec<Batches>> {
     let shares = Shares {
         keys: positions(columns, keys)?,
@@ -47,12 +53,12 @@ pub fn run(
             if !all_read.all_arrive().await {
                 return;
             }
-            while let Some((share, rows)) = shares.take() {
+            while let Some((share, size @ Size { rows, .. })) = shares.take() {
                 // A large share is sorted by as many workers as are its due.
                 let all_rows = shares.rows.load(Relaxed);
                 let workers = (shares.limits.workers * rows / all_rows).clamp(1, rows.div_ceil(shares.limits.batch_rows));
                 let limits = Limits { workers, ..shares.limits.clone() };
-                let mut output = compute(spread(vec![share], limits.workers), &limits)?;
+                let mut output = compute(spread(vec![share], limits.workers), size, &limits)?;
                 while let Some(batch) = output.next().await {
                     yield batch?;
                 }
@@ -88,8 +94,8 @@ impl Shares {
         Ok(())
     }
 
-    /// The largest share that no worker has taken, and its number of rows.
-    fn take(&self) -> Option<(Batches, usize)> {
+    /// The largest share that no worker has taken.
+    fn take(&self) -> Option<(Batches, Size)> {
         let mut untaken = self.untaken.lock();
         let untaken = untaken.get_or_insert_with(|| {
             let mut all: Vec<_> = (0..Level::FIRST.partitions).map(|at| self.partitions.take(at)).collect();
@@ -101,11 +107,11 @@ impl Shares {
             true => usize::MAX,
             false => LEAST_BATCHES_PER_SHARE * self.limits.batch_rows,
         };
-        let (mut share, mut rows) = (Vec::new(), 0);
-        while let Some(partition) = untaken.pop_if(|_| rows < least_rows) {
-            rows += partition.rows();
+        let (mut share, mut size) = (Vec::new(), Size::default());
+        while let Some(partition) = untaken.pop_if(|_| size.rows < least_rows) {
+            size = Size { rows: size.rows + partition.rows(), bytes: size.bytes + partition.bytes() };
             share.push(partition);
         }
-        (rows > 0).then(|| (stream::iter(share).flat_map(Partition::read).boxed(), rows))
+        (size.rows > 0).then(|| (stream::iter(share).flat_map(Partition::read).boxed(), size))
     }
 }
