@@ -11,7 +11,7 @@ use crate::harness::{Client, Cluster, patiently};
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn no_rewrite_changes_an_answer() {
-    let run = std::env::var("SHAPES").unwrap_or("1 1270 5".into());
+    let run = std::env::var("SHAPES").unwrap_or("1 1450 5".into());
     let run = Vec::from_iter(run.split(' ').map(|number| number.parse::<u64>().unwrap()));
     let [seed, queries, nodes] = run[..] else { panic!("SHAPES has three numbers") };
     compare(
@@ -25,6 +25,9 @@ async fn no_rewrite_changes_an_answer() {
             "point_lookups",
             "ranges",
             "a filter that keeps rows that fail",
+            "keys that ask for a match",
+            "a window of keys",
+            "a window's pieces that are held",
         ],
     )
     .await;
@@ -33,7 +36,7 @@ async fn no_rewrite_changes_an_answer() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn no_technique_for_many_nodes_changes_an_answer() {
-    compare(2, 475, 32, &["grid", "replica_groups", "broadcast_once", "passed_keys"]).await;
+    compare(2, 540, 32, &["grid", "replica_groups", "broadcast_once", "passed_keys"]).await;
 }
 
 /// `reached` are those that many of the plans use, whatever the samples of the tables are.
@@ -101,6 +104,9 @@ fn used_by<'p>(query: &str, plan: &'p str) -> impl Iterator<Item = &'p str> {
         ("an anti join for IS NULL", !query.contains("EXISTS") && !query.contains("NOT") && plan.contains("Anti join")),
         ("an anti join of keys", query.contains("max(w), sum(q) FROM f WHERE") && scans("f") > 2),
         ("an aggregation that is shared", query.matches(" AS s FROM f").count() > 1 && scans("f") == 1),
+        ("keys that ask for a match", plan.contains("Semi join (lookup") || plan.contains("Anti join (lookup")),
+        ("a window of keys", plan.contains("row's number") && plan.contains("Window ") && !query.contains(") t WHERE")),
+        ("a window's pieces that are held", plan.contains("of the next piece") || plan.contains("groups of earlier")),
         ("an as-of lookup", plan.contains(", nearest ")),
     ];
     let techniques = plan.lines().filter_map(|line| line.strip_prefix("Techniques: ")).flat_map(|all| all.split(", "));

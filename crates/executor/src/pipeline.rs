@@ -166,7 +166,8 @@ impl<'a> Pipelines<'a> {
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
-                operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
+                let input = self.streams_in_any_form(&plan.inputs[0], filters)?;
+                operators::run_in_any_form(&map, vec![input], &self.context, ProbeFilter::default())?
             }
             Operator::Pack => {
                 let (me, version) = (self.participant.me(), self.participant.snapshot.cluster_version());

@@ -286,6 +286,10 @@ pub enum Aggregate {
     LongPowerSums,
     /// Of pairs of doubles, each in a bytea: their count, sums and joint spread, in a bytea. Given those, it merges them.
     CoMoments,
+    /// Of integers. These three came with `ClusterVersion::V7`, and only windows use them.
+    BitAnd,
+    BitOr,
+    BitXor,
 }
 
 impl Aggregate {
@@ -295,6 +299,7 @@ impl Aggregate {
             Self::Count | Self::SumCounts => Some(Self::SumCounts),
             Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
             Self::Sum | Self::PowerSums | Self::LongPowerSums | Self::CoMoments | Self::Min | Self::Max => Some(self),
+            Self::BitAnd | Self::BitOr | Self::BitXor => Some(self),
             Self::StringAgg => None,
         }
     }

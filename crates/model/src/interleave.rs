@@ -81,7 +81,10 @@ fn texts(arrays: &[&dyn Array], places: &[Place]) -> Option<ArrayRef> {
     let starts = Vec::from_iter(ahead(&offsets, places).zip(&mut ends[1..]).map(start));
     let source = |at: usize| {
         let later = (at + AHEAD_ROWS).min(places.len() - 1);
-        vectors::prefetch(bytes[places[later].batch as usize], starts[later] as usize);
+        // What is copied may reach into the next line of the cache.
+        for offset in [0, 31] {
+            vectors::prefetch(bytes[places[later].batch as usize], starts[later] as usize + offset);
+        }
         (bytes[places[at].batch as usize], starts[at] as usize)
     };
     // SAFETY: each source and its length are those of a whole text.

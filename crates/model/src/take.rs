@@ -115,17 +115,21 @@ pub(crate) unsafe fn copy_strings<'a>(
     source: impl Fn(usize) -> (&'a [u8], usize),
     nulls: Option<NullBuffer>,
 ) -> StringArray {
-    const TWICE: usize = 2 * SHORT_STRING_BYTES;
     let end = ends[ends.len() - 1] as usize;
     let mut strings = vec![0; end + SHORT_STRING_BYTES];
     for (at, pair) in ends.windows(2).enumerate() {
         let ((bytes, from), to, length) = (source(at), pair[0] as usize, (pair[1] - pair[0]) as usize);
-        match bytes.get(from..from + SHORT_STRING_BYTES) {
-            Some(short) if length <= SHORT_STRING_BYTES => strings[to..to + SHORT_STRING_BYTES].copy_from_slice(short),
-            _ if (SHORT_STRING_BYTES..=TWICE).contains(&length) && from + TWICE <= bytes.len() => {
-                strings[to..to + TWICE].copy_from_slice(&bytes[from..from + TWICE]);
-            }
-            _ => copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]),
+        let Some(short) = bytes.get(from..from + SHORT_STRING_BYTES) else {
+            copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]);
+            continue;
+        };
+        strings[to..to + SHORT_STRING_BYTES].copy_from_slice(short);
+        if length > 2 * SHORT_STRING_BYTES {
+            copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]);
+        } else if length > SHORT_STRING_BYTES {
+            let skipped = length - SHORT_STRING_BYTES;
+            strings[to + skipped..][..SHORT_STRING_BYTES]
+                .copy_from_slice(&bytes[from + skipped..][..SHORT_STRING_BYTES]);
         }
     }
     strings.truncate(end);

@@ -11,6 +11,7 @@ use model::{
 };
 
 use crate::{
+    bitwise::Bitwise,
     cells::{CellStore, Cells, each_integer, is_integer, nulls_of},
     concatenation::Concatenation,
     few_groups::FewGroups,
@@ -107,6 +108,9 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
         (Aggregate::CoMoments, _) => maker.with::<CoMoments>(),
         (Aggregate::PowerSums, _) => maker.with::<PowerSums>(),
         (Aggregate::LongPowerSums, _) => maker.with::<LongPowerSums>(),
+        (Aggregate::BitAnd, _) => maker.with::<Bitwise<'&'>>(),
+        (Aggregate::BitOr, _) => maker.with::<Bitwise<'|'>>(),
+        (Aggregate::BitXor, _) => maker.with::<Bitwise<'^'>>(),
         (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
     }
 }

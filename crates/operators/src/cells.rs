@@ -49,6 +49,21 @@ impl Cells {
     }
 }
 
+/// As `==`, but without a call for the usual lengths of keys.
+#[inline(always)]
+pub fn are_equal(a: &[u8], b: &[u8]) -> bool {
+    fn at_both_ends<const BYTES: usize>(a: &[u8], b: &[u8]) -> bool {
+        (a.first_chunk::<BYTES>() == b.first_chunk()) & (a.last_chunk::<BYTES>() == b.last_chunk())
+    }
+    a.len() == b.len()
+        && match a.len() {
+            8..16 => at_both_ends::<8>(a, b),
+            16..32 => at_both_ends::<16>(a, b),
+            32..=64 => at_both_ends::<32>(a, b),
+            _ => a == b,
+        }
+}
+
 /// None if lengths vary.
 pub fn width_bytes(ty: &DataType) -> Option<usize> {
     match ty {

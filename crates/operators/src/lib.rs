@@ -11,6 +11,7 @@
 mod accumulator;
 mod aggregate;
 mod batch;
+mod bitwise;
 mod buckets;
 mod cells;
 mod comoments;

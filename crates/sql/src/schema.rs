@@ -50,6 +50,11 @@ pub trait Schema {
         false
     }
 
+    /// False until all nodes' builds have `Aggregate::BitOr` and its like. Until then a frame's values are gathered.
+    fn has_bitwise_aggregates(&self) -> bool {
+        false
+    }
+
     fn schema_comment(&self, _name: &str) -> Option<String> {
         None
     }

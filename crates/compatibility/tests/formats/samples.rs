@@ -136,7 +136,22 @@ pub fn inlined_rows() -> String {
 }
 
 pub fn exchanges() -> String {
-    by_type("exchanged rows", |_, batch| exchange::encode(batch).into())
+    by_type("exchanged rows", |_, batch| exchange::encode(batch).into()) + &exchanged_keys()
+}
+
+/// Texts with a pattern, and texts and UUIDs that repeat, have encodings of their own.
+fn exchanged_keys() -> String {
+    let key = |ty, row: u64| match ty {
+        Type::Text => Value::Text(format!("k-{:x}-{}", remix(row, 1), row % 1000)),
+        _ => value(ty, remix(row, 1) as i64),
+    };
+    let mut bytes = Vec::new();
+    for ty in [Type::Text, Type::Uuid] {
+        let column = |distinct| Value::to_array(ty, &Vec::from_iter((0..3000).map(|row| key(ty, row % distinct))));
+        let batch = RecordBatch::try_new(schema_of([ty; 2]), [300, 3000].map(column).into()).unwrap();
+        bytes.extend(exchange::Encoder::new(model::ClusterVersion::V7, true).encode(&batch).unwrap());
+    }
+    format!("since cluster version 7, exchanged keys: {} bytes, digest {}\n", bytes.len(), digest(&bytes))
 }
 
 /// Of the partial aggregates, only those of a variance or a correlation are not ordinary values.

@@ -30,8 +30,18 @@ const PCO_HEADER_BITS: f64 = 400.0;
 /// `pco` is several times slower, so it runs only where it promises to save a twentieth.
 const PCO_WORTH: f64 = 0.95;
 
-/// It takes as long for a value as all else that is done to a code. So `write_quickly` also wants this many bits of each saved.
-const QUICK_PCO_BITS: f64 = 1.5;
+/// When `pco` is used, and how hard it tries.
+#[derive(Clone, Copy)]
+struct Effort {
+    /// It must also promise to save this many bits of each value.
+    saved_bits: f64,
+    level: usize,
+}
+
+const THOROUGH: Effort = Effort { saved_bits: 0.0, level: pco::DEFAULT_COMPRESSION_LEVEL };
+
+/// `pco` takes longer for a code than all else that is done to it, and most of that to choose among many ranges.
+const QUICK: Effort = Effort { saved_bits: 1.5, level: 3 };
 
 /// Values that are looked at to judge that, and how many of them make a range.
 const SAMPLE_VALUES: usize = 256;
@@ -50,24 +60,23 @@ pub fn write(values: &[i64], out: &mut Vec<u8>) {
 
 /// Follows the `choice` that was made for a similar series. If there is none, it weighs all ways and notes the best.
 pub fn write_as(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
-    write_saving(0.0, values, choice, out);
+    write_with(THOROUGH, values, choice, out);
 }
 
 /// The same in less time, and a few more bytes.
 pub fn write_quickly(values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
-    write_saving(QUICK_PCO_BITS * values.len() as f64, values, choice, out);
+    write_with(QUICK, values, choice, out);
 }
 
-/// `pco` must promise to save `worth_bits`.
-fn write_saving(worth_bits: f64, values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
+fn write_with(effort: Effort, values: &[i64], choice: &mut Option<Choice>, out: &mut Vec<u8>) {
     let Some(&first) = values.first() else { return };
     let (best, as_differences, pco) = match choice.filter(|_| values.len() > 1) {
         Some(Choice { as_differences, by_pco }) => {
             let series = if as_differences { Series::of_differences(values) } else { Series::new(values) };
-            let pco = (by_pco && series.method != CONSTANT).then(|| series.by_pco(series.bits)).flatten();
+            let pco = (by_pco && series.method != CONSTANT).then(|| series.by_pco(series.bits, effort)).flatten();
             (series, as_differences, pco)
         }
-        None => weigh(values, worth_bits),
+        None => weigh(values, effort),
     };
     *choice = (best.method != CONSTANT).then_some(Choice { as_differences, by_pco: pco.is_some() });
     let flags = if as_differences { DIFFERENCES } else { 0 };
@@ -96,7 +105,7 @@ fn write_saving(worth_bits: f64, values: &[i64], choice: &mut Option<Choice>, ou
 }
 
 /// The shorter of the values and their differences, whether it is the latter, and its bytes if `pco` does better yet.
-fn weigh(values: &[i64], worth_bits: f64) -> (Series, bool, Option<Vec<u8>>) {
+fn weigh(values: &[i64], effort: Effort) -> (Series, bool, Option<Vec<u8>>) {
     let plain = Series::new(values);
     if plain.method == CONSTANT {
         return (plain, false, None);
@@ -104,8 +113,10 @@ fn weigh(values: &[i64], worth_bits: f64) -> (Series, bool, Option<Vec<u8>>) {
     let differences = Series::of_differences(values);
     let (simple_bits, pco_bits) = (plain.bits.min(differences.bits), [plain.pco_bits(), differences.pco_bits()]);
     let (mut differ, mut pco) = (differences.bits < plain.bits, None);
-    if pco_bits[0].min(pco_bits[1]) < (simple_bits as f64 * PCO_WORTH).min(simple_bits as f64 - worth_bits) {
-        pco = if pco_bits[1] < pco_bits[0] { &differences } else { &plain }.by_pco(simple_bits);
+    if pco_bits[0].min(pco_bits[1])
+        < (simple_bits as f64 * PCO_WORTH).min(simple_bits as f64 - effort.saved_bits * values.len() as f64)
+    {
+        pco = if pco_bits[1] < pco_bits[0] { &differences } else { &plain }.by_pco(simple_bits, effort);
         differ = if pco.is_some() { pco_bits[1] < pco_bits[0] } else { differ };
     }
     (if differ { differences } else { plain }, differ, pco)
@@ -223,8 +234,9 @@ impl Series {
     }
 
     /// None unless that takes fewer bits than these.
-    fn by_pco(&self, bits: u64) -> Option<Vec<u8>> {
+    fn by_pco(&self, bits: u64, effort: Effort) -> Option<Vec<u8>> {
         let config = ChunkConfig::default().with_mode_spec(ModeSpec::Classic).with_delta_spec(DeltaSpec::NoOp);
+        let config = config.with_compression_level(effort.level);
         let bytes = match self.is_narrow {
             true => standalone::simple_compress(&vectors::map(&self.offsets, |offset| offset as u32), &config),
             false => standalone::simple_compress(&self.offsets, &config),

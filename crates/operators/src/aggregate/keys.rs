@@ -16,7 +16,7 @@ use vectors::Clamped;
 
 use crate::{
     buckets::{Buckets, positions_where, scatter},
-    cells::{CellStore, Cells, width_bytes},
+    cells::{CellStore, Cells, are_equal, width_bytes},
 };
 
 /// With its length, a string of this many bytes fills two words.
@@ -222,7 +222,7 @@ impl Keys {
             vectors::prefetch(stored.get(at + PREFETCHED_STRINGS).copied().unwrap_or_default(), 0);
             let canonical = if *is_keyed { long_numeric::key(stored[at]) } else { stored[at] };
             let cell = strings.codes.as_ref().map_or(row, |codes| codes.value(row) as usize);
-            differences[row] |= u64::from(strings.cells.get(cell) != canonical);
+            differences[row] |= u64::from(!are_equal(strings.cells.get(cell), canonical));
         }
     }
 

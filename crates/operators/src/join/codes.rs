@@ -1,6 +1,6 @@
 //! Every key, of however many columns, becomes one 64-bit code, so that one kind of table serves all joins.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hasher};
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use hashbrown::DefaultHashBuilder;
@@ -11,8 +11,11 @@ use super::{
 };
 use crate::{
     buckets::{NO_CODE, NONE},
-    cells::{Cells, bounds_of, is_integer, map_integers, nulls_of},
+    cells::{Cells, are_equal, bounds_of, is_integer, map_integers, nulls_of},
 };
+
+/// A stored key is asked for this many rows before it is compared.
+const AHEAD_ROWS: usize = 12;
 
 #[derive(Clone)]
 pub enum Coder {
@@ -64,13 +67,7 @@ impl Coder {
             Self::Hashed { hasher, nulls_match } => {
                 let mut codes = vec![0; rows];
                 for key in keys {
-                    let (cells, nulls) = (Cells::new(key), nulls_of(key));
-                    for (row, code) in codes.iter_mut().enumerate() {
-                        *code = match nulls.is_some_and(|nulls| nulls.is_null(row)) {
-                            true => hasher.hash_one(*code),
-                            false => hasher.hash_one((*code, cells.get(row))),
-                        } >> 1;
-                    }
+                    add_hashes(key, hasher, &mut codes);
                 }
                 let strict_keys = keys.iter().zip(nulls_match).filter(|(_, nulls_match)| !**nulls_match);
                 strict_keys.for_each(|(key, _)| forget_nulls(key, &mut codes));
@@ -78,6 +75,34 @@ impl Coder {
             }
         }
     }
+}
+
+/// Each kind of cell has its own loop, in which hashing is inlined. A code keeps its highest bit clear.
+fn add_hashes(key: &ArrayRef, hasher: &DefaultHashBuilder, codes: &mut [u64]) {
+    #[inline(always)]
+    fn add<'a>(cells: impl Iterator<Item = &'a [u8]>, hasher: &DefaultHashBuilder, codes: &mut [u64]) {
+        for (code, cell) in codes.iter_mut().zip(cells) {
+            let mut state = hasher.build_hasher();
+            state.write_u64(*code ^ (cell.len() as u64).rotate_right(16));
+            let mut write = |word: &[u8; 16]| state.write_u128(u128::from_ne_bytes(*word));
+            match cell.last_chunk() {
+                Some(last) => cell[..cell.len() - 1].as_chunks().0.iter().chain([last]).for_each(&mut write),
+                None => state.write(cell),
+            }
+            *code = state.finish() >> 1;
+        }
+    }
+    let null_rows = nulls_of(key).map_or(Vec::new(), |nulls| model::form::positions(&!nulls.inner()));
+    let before = vectors::gather(codes, &null_rows);
+    match &Cells::new(key) {
+        Cells::Varying { bytes, offsets } => {
+            let bytes = bytes.as_slice();
+            add(offsets.windows(2).map(|pair| &bytes[pair[0] as usize..pair[1] as usize]), hasher, codes);
+        }
+        Cells::Fixed { bytes, width: 16 } => add(bytes.as_chunks::<16>().0.iter().map(|it| &it[..]), hasher, codes),
+        cells => add((0..key.len()).map(|row| cells.get(row)), hasher, codes),
+    }
+    null_rows.into_iter().zip(before).for_each(|(row, code)| codes[row as usize] = hasher.hash_one(code) >> 1);
 }
 
 fn forget_nulls(key: &ArrayRef, codes: &mut [u64]) {
@@ -112,11 +137,15 @@ pub fn forget_unequal(keys: &[ArrayRef], stored: &[ArrayRef], pairs: &mut Pairs)
     for (key, stored) in keys.iter().zip(stored) {
         let (cells, stored_cells) = (Cells::new(key), Cells::new(stored));
         let any_null = key.null_count() + stored.null_count() > 0;
-        for (&row, found) in pairs.probe.iter().zip(&mut pairs.build).filter(|(_, found)| **found != NONE) {
+        // The places of all stored keys are read first, so that those loads overlap.
+        let stored_cell = |&at: &u32| if at == NONE { &[][..] } else { stored_cells.get(at as usize) };
+        let theirs = Vec::from_iter(pairs.build.iter().map(stored_cell));
+        for (pair, (&row, found)) in pairs.probe.iter().zip(&mut pairs.build).enumerate().filter(|it| *it.1.1 != NONE) {
+            vectors::prefetch(theirs.get(pair + AHEAD_ROWS).copied().unwrap_or_default(), 0);
             let (row, at) = (row as usize, *found as usize);
             let equal = match any_null && (key.is_null(row) || stored.is_null(at)) {
                 true => key.is_null(row) && stored.is_null(at),
-                false => cells.get(row) == stored_cells.get(at),
+                false => are_equal(cells.get(row), theirs[pair]),
             };
             if !equal {
                 *found = NONE;

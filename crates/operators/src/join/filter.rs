@@ -6,11 +6,14 @@ use std::{
 };
 
 use arrow::{
-    array::{ArrayRef, RecordBatch},
+    array::{Array, ArrayRef, RecordBatch},
     buffer::BooleanBuffer,
     compute::concat,
 };
-use model::{Column, Comparison, Expr, Function, Type, Value, form::flatten};
+use model::{
+    Column, Comparison, Expr, Function, Type, Value,
+    form::{as_dictionary, flatten},
+};
 
 use super::{codes::KeyRanges, shape::Shape, table::Table};
 use crate::batch::canonical_arrays;
@@ -129,6 +132,15 @@ impl ProbeFilter {
         }
         let (columns, table) = (shape.probe.keys.iter().map(|&at| shape.probe.columns[at]), Arc::downgrade(table));
         let runtime_filter = move |keys: &[ArrayRef]| match table.upgrade() {
+            // Each entry of a dictionary is tested once. A NULL passes, and is left to the join.
+            Some(table)
+                if let [key] = keys
+                    && let Some((codes, entries)) =
+                        as_dictionary(key).filter(|it| (1..it.0.len()).contains(&it.1.len())) =>
+            {
+                let passed = model::take_bits(&table.possible_matches(&canonical_arrays([entries])), codes.values());
+                codes.nulls().map_or(passed.clone(), |valid| &passed | &!valid.inner())
+            }
             Some(table) => table.possible_matches(&canonical_arrays(keys)),
             None => BooleanBuffer::new_set(keys[0].len()),
         };

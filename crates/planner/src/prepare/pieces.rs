@@ -4,8 +4,10 @@
 //! row's number, for one, is its number in its piece plus the rows of its partition in all earlier pieces.
 //!
 //! That is right if the pieces follow one another in the window's order, and none ends among rows that a call takes as
-//! peers. It is not so for `dense_rank`, `lag` or a moving frame, which no total of another piece decides, nor for a sum of
-//! floats, which depends on the order of its terms.
+//! peers. It is not so for a moving frame, which no total of another piece decides, nor for a sum of floats, which depends on
+//! the order of its terms.
+//!
+//! Some totals are taken from the pieces' results: their greatest `dense_rank`, and for `lag` the value in their last row.
 
 use itertools::Itertools;
 use model::{
@@ -24,6 +26,8 @@ pub struct Pieces {
     pub twins: Vec<Column>,
     /// Partitioned by `keys`. It may have no calls.
     pub local: Window,
+    /// Computed from the results of `local`, for `totals`. If there are any, those results are held.
+    pub marks: Vec<(Column, Expr)>,
     /// Grouped by `keys`. With an `order`, only partitions that reach over several pieces need them.
     pub totals: Vec<AggregateCall>,
     /// Over those totals.
@@ -48,7 +52,7 @@ impl Pieces {
         let across =
             Window { partition: keys[1..].to_vec(), order: vec![ascending(keys[0])], peer_keys: 1, calls: vec![] };
         let local = Window { partition: keys.clone(), calls: vec![], ..window.clone() };
-        let mut pieces = Self { order, keys, twins, local, totals: vec![], across, results: vec![] };
+        let mut pieces = Self { order, keys, twins, local, marks: vec![], totals: vec![], across, results: vec![] };
         for (call, reach) in window.calls.iter().zip(reaches) {
             let result = Builder { pieces: &mut pieces, names }.result(call, reach);
             pieces.results.push((call.output, cast(result, call.output.ty)));
@@ -78,7 +82,15 @@ impl Reach {
         let ty = call.output.ty;
         match call.function {
             WindowFunction::RowNumber | WindowFunction::Ntile(1..=0x7fff_ffff) => return Some(Self::Row),
-            WindowFunction::Rank | WindowFunction::PercentRank | WindowFunction::CumeDist => return Some(Self::Peers),
+            WindowFunction::Shift(-1 | 1) if call.args[0].ty == ty && !window.order.is_empty() => {
+                return Some(Self::Row);
+            }
+            WindowFunction::Rank
+            | WindowFunction::DenseRank
+            | WindowFunction::PercentRank
+            | WindowFunction::CumeDist => {
+                return Some(Self::Peers);
+            }
             WindowFunction::Aggregate(Aggregate::Count | Aggregate::SumCounts) => {}
             WindowFunction::Aggregate(Aggregate::Sum) if ty == Type::BigInt || ty.is_numeric() => {}
             // Of equal values that are spelled differently, the last one wins.
@@ -133,14 +145,62 @@ impl Builder<'_> {
                 let in_small = arithmetic(Divide, arithmetic(Subtract, index, large_tiles), small_rows);
                 arithmetic(Add, Expr::call(Case, [is_in_large, in_large, in_small], Type::BigInt), bigint(1))
             }
+            WindowFunction::DenseRank => {
+                let own = self.place_in_piece(WindowFunction::DenseRank);
+                let groups = self.greatest(own.clone());
+                let earlier = (
+                    WindowFunction::Aggregate(Aggregate::SumCounts),
+                    &[groups][..],
+                    Frame { end: Bound::Rows(-1), ..WHOLE },
+                );
+                merged(
+                    ROWS,
+                    own,
+                    output_of(&mut self.pieces.across, self.names, earlier, Type::BigInt, "groups of earlier pieces"),
+                )
+            }
+            WindowFunction::Shift(distance) => self.neighbour(call, distance),
             function => self.place(function),
         }
     }
 
     /// A row's number or its rank.
     fn place(&mut self, function: WindowFunction) -> Expr {
-        let own = output_of(&mut self.pieces.local, self.names, (function, &[], WHOLE), Type::BigInt, "place in piece");
+        let own = self.place_in_piece(function);
         merged(ROWS, own, self.across(ROWS, Bound::Rows(-1)))
+    }
+
+    fn place_in_piece(&mut self, function: WindowFunction) -> Expr {
+        output_of(&mut self.pieces.local, self.names, (function, &[], WHOLE), Type::BigInt, "place in piece")
+    }
+
+    /// The row at one end of a piece takes the value from the other end of the next piece that has rows of its partition.
+    fn neighbour(&mut self, call: &WindowCall, distance: i64) -> Expr {
+        let (ty, place, rows) =
+            (call.output.ty, self.place_in_piece(WindowFunction::RowNumber), self.local(ROWS, Bound::Unbounded));
+        let [is_first, is_last] = [bigint(1), rows].map(|end| place.clone().compare(Comparison::Equal, end));
+        let (takes, gives) = if distance < 0 { (is_first, is_last) } else { (is_last, is_first) };
+        let given =
+            self.greatest(Expr::call(Function::Case, [gives, call.args[0].into(), Expr::Literal(Value::Null, ty)], ty));
+        let [value, rows] = [given, self.total(ROWS)].map(|total| {
+            output_of(
+                &mut self.pieces.across,
+                self.names,
+                (call.function, &[total], WHOLE),
+                total.ty,
+                "of the next piece",
+            )
+        });
+        let own =
+            output_of(&mut self.pieces.local, self.names, (call.function, &call.args, WHOLE), ty, "neighbour in piece");
+        Expr::call(Function::Case, [Expr::all([takes, rows.compare(Comparison::Greater, bigint(0))]), value, own], ty)
+    }
+
+    /// The total that has a piece's greatest value of something that is computed from its results.
+    fn greatest(&mut self, value: Expr) -> Column {
+        let mark = self.names.column("mark of piece", value.ty());
+        self.pieces.marks.push((mark, value));
+        self.total((Aggregate::Max, &[mark], mark.ty))
     }
 
     fn running(&mut self, total: Total, end: Bound) -> Expr {
@@ -161,18 +221,22 @@ impl Builder<'_> {
         output_of(&mut self.pieces.local, self.names, call, ty, "total in piece")
     }
 
-    /// Over the pieces from the first to `end`.
-    fn across(&mut self, (function, args, ty): Total, end: Bound) -> Expr {
+    /// Adds it to the totals unless it is there.
+    fn total(&mut self, (function, args, ty): Total) -> Column {
         let totals = &mut self.pieces.totals;
-        let known = totals.iter().position(|it| (it.function, &it.args[..], it.output.ty) == (function, args, ty));
-        let at = known.unwrap_or_else(|| {
+        let known = totals.iter().find(|it| (it.function, &it.args[..], it.output.ty) == (function, args, ty));
+        known.map(|it| it.output).unwrap_or_else(|| {
             let output = self.names.column("total of piece", ty);
             totals.push(AggregateCall { function, args: args.to_vec(), order: vec![], output });
-            totals.len() - 1
-        });
-        let merge = WindowFunction::Aggregate(function.merge().unwrap_or(function));
+            output
+        })
+    }
+
+    /// Over the pieces from the first to `end`.
+    fn across(&mut self, total @ (function, _, ty): Total, end: Bound) -> Expr {
+        let (merge, total) = (WindowFunction::Aggregate(function.merge().unwrap_or(function)), self.total(total));
         let name = if end == Bound::Unbounded { "total of all pieces" } else { "total of earlier pieces" };
-        output_of(&mut self.pieces.across, self.names, (merge, &[totals[at].output], Frame { end, ..WHOLE }), ty, name)
+        output_of(&mut self.pieces.across, self.names, (merge, &[total], Frame { end, ..WHOLE }), ty, name)
     }
 }
 

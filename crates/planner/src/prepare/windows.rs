@@ -49,7 +49,7 @@ impl Lowering<'_> {
         let may_cut = top.is_none() && self.settings.is_free() && self.settings.uses(Technique::Ranges);
         let pieces = may_cut.then(|| Pieces::of(&window, self.names)).flatten();
         let is_wide = input.columns().iter().any(|column| columns.contains(column) && !reads.contains(column));
-        let may_wait = top.is_some() && is_wide && self.settings.uses(Technique::LateColumns);
+        let may_wait = is_wide && self.settings.uses(Technique::LateColumns);
         let keys_first = may_wait
             .then(|| Some(KeysFirst { narrow: self.with_ids(input, &reads)?, wide: self.with_ids(input, columns)? }));
         Windowing { id, window, top, pieces, keys_first: keys_first.flatten() }

@@ -80,6 +80,8 @@ pub enum Origin {
     Ranged(usize),
     /// The bounds of its ranges.
     Bounds(usize),
+    /// The results of its pieces, before they are corrected.
+    Pieces(usize),
     Relations {
         graph: usize,
         set: Set,

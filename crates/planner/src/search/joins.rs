@@ -110,10 +110,10 @@ impl Search<'_> {
         let mut choices = known.map(|group| group.choices).unwrap_or_default();
         pair.plan(&mut choices);
         let (rows, left, right) = (pair.rows, &groups[&left], &groups[&right]);
-        if let Some((right, left)) = self.passing_keys(graph, right, left, pair.matching.right) {
+        if let Some((right, left)) = self.passing_keys(graph, right, left, pair.key_matching.right) {
             Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
         }
-        if let Some((left, right)) = self.passing_keys(graph, left, right, pair.matching.left) {
+        if let Some((left, right)) = self.passing_keys(graph, left, right, pair.key_matching.left) {
             Pair::new(self, graph, &left, &right, Some(rows)).plan(&mut choices);
         }
         choices.trim(slack);

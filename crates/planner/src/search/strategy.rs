@@ -44,6 +44,8 @@ pub struct Pair<'a> {
     right: &'a Group,
     pub join: Arc<Join>,
     pub matching: Matching,
+    /// The same by its keys alone, which is all that a reduction can go by.
+    pub key_matching: Matching,
     /// The condition on the result of an outer join, and the share that it keeps.
     after: Option<(Expr, f64)>,
     /// As `Group::rows`.
@@ -71,7 +73,10 @@ impl<'a> Pair<'a> {
             matching.pairs = matching.pairs.min(nearest.count as f64 / b.rows.max(1.0));
         }
         let after_share = share(&edge.after, matching.left).max(0.01);
-        let matching = matching.raised(edge.kind, search.knowledge.corrections.of_join(graph, left.set, right.set));
+        let correction = search.knowledge.corrections.of_join(graph, left.set, right.set);
+        let by_keys =
+            if passing < 1.0 { Matching::new(&a, &b, &edge.keys, 1.0, &search.knowledge.common) } else { matching };
+        let [matching, key_matching] = [matching, by_keys].map(|it| it.raised(edge.kind, correction));
         let rows = rows.unwrap_or_else(|| {
             let rows = (matching.rows(edge.kind, a.rows, b.rows) * after_share).max(1.0);
             let origin = Origin::Relations { graph: graph.id, set: left.set | right.set };
@@ -79,7 +84,18 @@ impl<'a> Pair<'a> {
         });
         let join = Join { kind: edge.kind, build: Side::Right, keys: edge.keys, residual, nearest: graph.nearest };
         let after = (!edge.after.is_empty()).then(|| (Expr::all(edge.after), after_share));
-        Self { search, graph, left, right, join: Arc::new(join), matching, after, rows, columns: Default::default() }
+        Self {
+            search,
+            graph,
+            left,
+            right,
+            join: Arc::new(join),
+            matching,
+            key_matching,
+            after,
+            rows,
+            columns: Default::default(),
+        }
     }
 
     pub fn group(&self, side: Side) -> &Group {
@@ -120,7 +136,7 @@ impl<'a> Pair<'a> {
             }
             let settings = &self.search.context.settings;
             if has_keys && may_replicate(kind, side) && settings.is_free() && settings.uses(Technique::LookupJoin) {
-                self.lookup_join(choices, side);
+                self.lookup_join(choices, side, movers);
             }
         }
         if shuffles {

@@ -29,18 +29,28 @@ use crate::{
 /// A second reading of a table, a second exchange and a join do not pay for fewer rows.
 const LEAST_KEYS_FIRST_ROWS: f64 = 32_768.0;
 
+/// If all rows come back, numbering and joining them takes about as much CPU as shuffling this many bytes of text does.
+const RETURNED_ROW: f64 = 4.0;
+
 impl Search<'_> {
     pub fn windows(&self, input: &LogicalNode, windowing: &Windowing, columns: &[Column]) -> Choices {
         let mut inputs = self.plan(input, &Learned::default());
+        let mut readings = windowing.keys_first.as_ref();
         if let Some(pieces) = &windowing.pieces {
             match self.in_pieces(inputs.best(), windowing.id, pieces, columns) {
                 Ok(plan) => return [plan].into_iter().collect(),
-                Err(Some(held)) => inputs = [held].into_iter().collect(),
+                Err(Some(held)) => (inputs, readings) = ([held].into_iter().collect(), None),
                 Err(None) => {}
             }
         }
-        let gathered = inputs.iter().flat_map(|input| self.by_partition(input, windowing));
-        gathered.map(|input| self.window_here(&input, &windowing.window, columns)).collect()
+        let plans = |input: &Arc<Candidate>, columns: &[Column]| {
+            let gathered = self.by_partition(input, windowing);
+            gathered.iter().map(|input| self.window_here(input, &windowing.window, columns)).collect_vec()
+        };
+        let keys_first = readings.and_then(|readings| self.keys_first(readings, columns, plans));
+        let keys_first =
+            keys_first.map(|it| Candidate { cost: it.cost + RETURNED_ROW * it.rows(), ..Candidate::clone(&it) });
+        inputs.iter().flat_map(|input| plans(input, columns)).chain(keys_first.map(Arc::new)).collect()
     }
 
     /// The plans of a window together with the filter above it, which keeps only the first rows of each partition.
@@ -56,8 +66,10 @@ impl Search<'_> {
         let wanted = columns.iter().copied().chain(others.iter().flat_map(Expr::columns)).unique().collect_vec();
         let (of_ranks, inputs) = (Expr::all(of_ranks), self.plan(input, &Learned::default()));
         let mut plans = inputs.iter().flat_map(|input| self.ranked(input, windowing, &of_ranks, &wanted)).collect_vec();
-        if let Some(readings) = windowing.keys_first.as_ref().filter(|_| self.point.is_none()) {
-            plans.extend(self.keys_first(readings, windowing, &of_ranks, &wanted));
+        if let Some(readings) = &windowing.keys_first {
+            plans.extend(
+                self.keys_first(readings, &wanted, |narrow, found| self.ranked(narrow, windowing, &of_ranks, found)),
+            );
         }
         if others.is_empty() {
             return plans.into_iter().collect();
@@ -117,13 +129,15 @@ impl Search<'_> {
     }
 
     /// Only the window's keys move. The ids of the rows that pass go back to where those rows are, and pick them there.
+    ///
+    /// `plans` gives the ways to compute some columns of the window from an input.
     fn keys_first(
         &self,
         KeysFirst { narrow: (narrow, narrow_ids), wide: (wide, wide_ids) }: &KeysFirst,
-        windowing: &Windowing,
-        condition: &Expr,
         columns: &[Column],
+        plans: impl Fn(&Arc<Candidate>, &[Column]) -> Vec<Arc<Candidate>>,
     ) -> Option<Arc<Candidate>> {
+        self.point.is_none().then_some(())?;
         let [narrow, wide] = [narrow, wide].map(|node| self.plan(node, &Learned::default()).best().clone());
         let is_alike = !wide.partitioning.is_replicated() && narrow.partitioning.place == wide.partitioning.place;
         (is_alike && narrow.rows() >= LEAST_KEYS_FIRST_ROWS).then_some(())?;
@@ -137,7 +151,7 @@ impl Search<'_> {
                 it.range_bits = Some([1.0, it.source_rows.log2()][at]);
             }
         }
-        let firsts: Choices = self.ranked(&narrow, windowing, condition, &found).into_iter().collect();
+        let firsts: Choices = plans(&narrow, &found).into_iter().collect();
         let firsts = self.send_back(firsts.best(), theirs, wide.nodes());
 
         let pairs = wide_ids.iter().zip(narrow_ids).chain([(&ours, &theirs)]);

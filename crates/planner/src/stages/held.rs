@@ -227,7 +227,9 @@ impl Knowledge {
             && !input.any(&Candidate::is_exchange);
         let expected_bytes = input.rows() * input.estimate.row_bytes() / input.nodes();
         let cap_bytes = (context.memory_bytes / 2).max((expected_bytes * CAP_FACTOR) as u64);
-        let inlines = context.settings.is_free() && !input.partitioning.is_replicated();
+        let inlines = context.settings.is_free()
+            && !input.partitioning.is_replicated()
+            && !matches!(checkpoint.origin, Origin::Pieces(_));
         Hold {
             id: self.next_id(),
             is_sample: false,

@@ -146,15 +146,23 @@ impl Search<'_> {
             let share = Matching::new(&input.estimate, &held.estimate, keys, 1.0, &self.knowledge.common).left;
             (share < WORTH_SHARE && input.nodes() > 1.0).then_some(())?;
             let held = Arc::new(Candidate { summarized: None, ..Candidate::clone(held) });
-            let mut result = input.estimate.filtered(share);
-            for it in Arc::make_mut(&mut result.columns) {
-                if let Some(key) = keys.iter().find(|key| key.left == it.column) {
-                    it.distinct = it.distinct.min(held.estimate.of(key.right).distinct);
+            let survivors = |left: f64| {
+                let mut result = input.estimate.filtered(left);
+                for it in Arc::make_mut(&mut result.columns) {
+                    if let Some(key) = keys.iter().find(|key| key.left == it.column) {
+                        let by_chance = input.estimate.of(it.column).distinct * (left - share);
+                        it.distinct = it.distinct.min(held.estimate.of(key.right).distinct + by_chance);
+                    }
                 }
-            }
-            Some(self.semi_join(input, &held, keys.clone(), result)?.using(Technique::PassedKeys))
+                result
+            };
+            Some(
+                self.reductions(input, &held, keys, share, survivors)
+                    .map(|it| it.using(Technique::PassedKeys))
+                    .collect_vec(),
+            )
         };
-        [input.clone()].into_iter().chain(learned.keys.iter().filter_map(reduced)).collect()
+        [input.clone()].into_iter().chain(learned.keys.iter().filter_map(reduced).flatten()).collect()
     }
 }
 

@@ -32,6 +32,9 @@ const LEAST_ROWS: f64 = 524_288.0;
 /// Every sender talks to every range's node, which costs more than a smaller range saves.
 const LEAST_RANGE_ROWS: f64 = 65_536.0;
 
+/// Ranges take about half as much CPU again as a shuffle by partitions. Below this they would not shorten the wait by more.
+const LEAST_LOAD: f64 = 3.0;
+
 /// A range's size is then off by about 6%.
 const SAMPLED_ROWS_PER_RANGE: f64 = 256.0;
 
@@ -90,39 +93,56 @@ impl Search<'_> {
         Ok(Arc::new(packed.then(Operator::Unpack, rows)))
     }
 
-    /// A window over `input`, if one node would otherwise have at least twice its share of the rows.
+    /// A window over `input`, if one node would otherwise have at least `LEAST_LOAD` times its share of the rows, or half of all.
     pub fn in_pieces(&self, input: &Arc<Candidate>, id: usize, pieces: &Pieces, columns: &[Column]) -> Ranged {
         let (piece, partition) = (pieces.keys[0], &pieces.keys[1..]);
         let held = self.held_for_ranges(input, id, |input| {
             let share = cost::skew(&input.estimate, partition);
             let totals = input.estimate.partial_groups(partition, input.nodes()) * input.nodes();
             share * input.rows() >= LEAST_ROWS
-                && share * self.owners.len() as f64 >= 1.0
+                && (share * self.owners.len() as f64 >= LEAST_LOAD - 1.0 || share >= 0.5)
                 && has_short_keys(input, &pieces.order)
                 && (!pieces.order.is_empty() || partition.is_empty() || totals <= MOST_TOTALS_PER_ROW * input.rows())
         })?;
-        // Its cost is counted with the first reading.
-        let again = Arc::new(Candidate { cost: 0.0, ..Candidate::clone(&held) });
-        let counted = partition.iter().chain(pieces.totals.iter().flat_map(|call| &call.args));
-        let counted = counted.copied().chain(pieces.order.iter().map(|key| key.column)).unique().collect_vec();
-        let again = again.project(&counted, vec![]);
-        let (rows, counted) = match pieces.order.is_empty() {
-            true => (stamped(&held, piece), stamped(&again, piece)),
-            false => {
-                let nodes = self.range_nodes(&held);
-                let bounds = self.held_bounds(&held, id, &pieces.order, nodes.len());
-                let cut = |rows: &Arc<Candidate>| with_ranges(rows, &bounds, &pieces.order, &nodes, piece);
-                let counted = if pieces.has_all_totals() { again } else { self.at_bounds(&again, &bounds, pieces)? };
-                (self.to_ranges(&cut(&held), piece, &nodes), cut(&counted))
-            }
-        };
-
         let is_own = |column: &Column| pieces.results.iter().all(|it| it.0 != *column);
         let reads = pieces.results.iter().flat_map(|it| it.1.columns());
         let reads = columns.iter().copied().filter(is_own).chain(reads).unique().collect_vec();
+        let counted = partition.iter().chain(pieces.totals.iter().flat_map(|call| &call.args)).copied();
+        let counted = counted.filter(|column| pieces.marks.iter().all(|it| it.0 != *column)).collect_vec();
         let is_local = |column: &Column| pieces.across.calls.iter().all(|call| call.output != *column);
-        let local = reads.iter().copied().filter(is_local).chain(pieces.keys.clone()).unique().collect_vec();
-        let rows = if pieces.local.calls.is_empty() { rows } else { self.window_here(&rows, &pieces.local, &local) };
+        let mut local = reads.iter().copied().filter(is_local).chain(pieces.keys.clone()).collect_vec();
+        if !pieces.marks.is_empty() {
+            local.extend(pieces.marks.iter().flat_map(|it| it.1.columns()).chain(counted.clone()));
+        }
+        let local = local.into_iter().unique().collect_vec();
+        let computed =
+            |rows| if pieces.local.calls.is_empty() { rows } else { self.window_here(&rows, &pieces.local, &local) };
+
+        // Its cost is counted with the first reading.
+        let again = |held: &Candidate| Arc::new(Candidate { cost: 0.0, ..held.clone() });
+        let counted = counted.iter().copied().chain(pieces.order.iter().map(|key| key.column)).unique().collect_vec();
+        let (rows, counted) = if pieces.order.is_empty() {
+            (computed(stamped(&held, piece)), stamped(&again(&held).project(&counted, vec![]), piece))
+        } else {
+            let nodes = self.range_nodes(&held);
+            let bounds = self.held_bounds(&held, id, &pieces.order, nodes.len());
+            let cut = |rows: &Arc<Candidate>| with_ranges(rows, &bounds, &pieces.order, &nodes, piece);
+            let spanning =
+                |rows| if pieces.has_all_totals() { Ok(rows) } else { self.at_bounds(&rows, &bounds, pieces) };
+            let rows = computed(self.to_ranges(&cut(&held), piece, &nodes));
+            if pieces.marks.is_empty() {
+                (rows, cut(&spanning(again(&held).project(&counted, vec![]))?))
+            } else {
+                let rows =
+                    self.knowledge.held(Origin::Pieces(id)).map(|held| held.candidate.clone()).unwrap_or_else(|| {
+                        self.checkpoint(&rows, Origin::Pieces(id), rows.rows(), false, STAGE_BYTES * rows.nodes())
+                    });
+                let arguments = pieces.totals.iter().flat_map(|call| &call.args);
+                let marked = pieces.keys.iter().chain(arguments).copied().unique().collect_vec();
+                let counted = spanning(again(&rows))?.project(&marked, pieces.marks.clone());
+                (rows, counted)
+            }
+        };
         let totals = self.broadcast(&self.totals(&counted, pieces), rows.nodes());
         let join = by_twins(JoinKind::Left, &pieces.keys, &pieces.twins);
         let joined = self.join_on(Side::Right, join, &rows, &totals, rows.estimate.project(&reads, &[])).ok_or(None)?;

@@ -34,7 +34,7 @@ impl Pair<'_> {
     pub fn reduced(&self, side: Side, mover: &Mover) -> Option<Mover> {
         let (search, input, other) = (self.search, &mover.candidate, opposite(side));
         let settings = &search.context.settings;
-        let share = if side == Side::Left { self.matching.left } else { self.matching.right };
+        let share = if side == Side::Left { self.key_matching.left } else { self.key_matching.right };
         let is_worth = share < WORTH_SHARE && mover.wire_bytes > 2.0 * STAGE_BYTES * input.nodes();
         let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
         let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
@@ -58,10 +58,9 @@ impl Pair<'_> {
         let held = Arc::new(Candidate { cost: held.cost - source.cost, summarized: None, ..Candidate::clone(&held) });
 
         let turned = |key: &JoinKey| JoinKey { left: column_of(key, side), right: column_of(key, other), ..*key };
-        let keys = self.join.keys.iter().map(turned).collect();
-        let exact = search.semi_join(input, &held, keys, self.survivors(side, input, share));
-        let hashed = self.by_buckets(side, mover, &held, share);
-        let forms = exact.into_iter().chain(hashed).map(|it| mover.changed(it.using(Technique::Reduction)));
+        let keys = self.join.keys.iter().map(turned).collect_vec();
+        let forms = search.reductions(input, &held, &keys, share, |share| self.survivors(side, input, share));
+        let forms = forms.map(|it| mover.changed(it.using(Technique::Reduction)));
 
         let price = |it: &Mover| it.shuffle_price(search.owners.len() as f64);
         let mut best = forms.min_by(|a, b| price(a).total_cmp(&price(b)))?;
@@ -78,41 +77,63 @@ impl Pair<'_> {
         }
         estimate
     }
+}
+
+impl Search<'_> {
+    /// The ways to drop rows of `input` that do not match `source`, as all but this share do not. `survivors` gives the
+    /// estimate for a share that is left.
+    pub fn reductions(
+        &self,
+        input: &Arc<Candidate>,
+        source: &Arc<Candidate>,
+        keys: &[JoinKey],
+        share: f64,
+        survivors: impl Fn(f64) -> Estimate,
+    ) -> impl Iterator<Item = Arc<Candidate>> {
+        let exact = self.semi_join(input, source, keys.to_vec(), survivors(share));
+        exact.into_iter().chain(self.by_buckets(input, source, keys, share, survivors))
+    }
 
     /// Sends the buckets that the keys hash into instead of the keys, and lets a few rows pass by chance. With `2^b`
     /// buckets for each key, their sorted differences take `b + 1.5` bits, where a Bloom filter takes `1.44 b`, and
     /// unlike Bloom filters, the parts from many nodes are no larger than the whole.
-    fn by_buckets(&self, side: Side, mover: &Mover, source: &Arc<Candidate>, share: f64) -> Option<Arc<Candidate>> {
-        let (input, [ours, theirs]) = (&mover.candidate, self.search.spare.buckets);
-        let keys = source.estimate.groups(&self.key_columns(opposite(side)));
+    fn by_buckets(
+        &self,
+        input: &Arc<Candidate>,
+        source: &Arc<Candidate>,
+        keys: &[JoinKey],
+        share: f64,
+        survivors: impl Fn(f64) -> Estimate,
+    ) -> Option<Arc<Candidate>> {
+        let ([ours, theirs], key_of) =
+            (self.spare.buckets, |side| keys.iter().map(|key| column_of(key, side)).collect_vec());
+        let count = source.estimate.groups(&key_of(Side::Right));
         // Where one more bit for each key, to each node, costs what it saves in rows that pass by chance.
-        let price = |rows: &Estimate| Traffic::any_shuffle(rows, input.nodes(), self.search.owners.len() as f64);
+        let price = |rows: &Estimate| Traffic::any_shuffle(rows, input.nodes(), self.owners.len() as f64);
         let avoidable = price(&input.estimate) - price(&input.estimate.filtered(share));
-        let per_key = avoidable * 8.0 * std::f64::consts::LN_2 / (keys * input.nodes());
-        let buckets = (keys * per_key).min(2_f64.powi(62));
-        if per_key < MIN_BUCKETS_PER_KEY || !self.search.uses(Technique::KeyBuckets) {
+        let per_key = avoidable * 8.0 * std::f64::consts::LN_2 / (count * input.nodes());
+        let buckets = (count * per_key).min(2_f64.powi(62));
+        if per_key < MIN_BUCKETS_PER_KEY || !self.uses(Technique::KeyBuckets) {
             return None;
         }
         let with_bucket = |plan: &Arc<Candidate>, side: Side, mut columns: Vec<Column>, bucket: Column| {
-            let key = self.key_columns(side).into_iter().map(Expr::from);
+            let key = key_of(side).into_iter().map(Expr::from);
             columns.push(bucket);
             let mut plan = Arc::unwrap_or_clone(
                 plan.project(&columns, vec![(bucket, expression::key_bucket(key, buckets as i64))]),
             );
             let last = &mut Arc::make_mut(&mut plan.estimate.columns)[columns.len() - 1];
-            *last = ColumnEstimate { distinct: keys, range_bits: Some(buckets.log2()), ..*last };
+            *last = ColumnEstimate { distinct: count, range_bits: Some(buckets.log2()), ..*last };
             Arc::new(plan).using(Technique::KeyBuckets)
         };
-        self.search.semi_join(
-            &with_bucket(input, side, input.estimate.delivered(), ours),
-            &with_bucket(source, opposite(side), vec![], theirs),
+        self.semi_join(
+            &with_bucket(input, Side::Left, input.estimate.delivered(), ours),
+            &with_bucket(source, Side::Right, vec![], theirs),
             vec![JoinKey { left: ours, right: theirs, nulls_match: false }],
-            self.survivors(side, input, share + (1.0 - share) / per_key),
+            survivors(share + (1.0 - share) / per_key),
         )
     }
-}
 
-impl Search<'_> {
     /// The rows of `input` that match `source`, which stay where they are.
     pub fn semi_join(
         &self,

@@ -3,11 +3,12 @@
 use std::{collections::HashMap, sync::Arc};
 
 use model::{
-    Column, ColumnId, Distribution, ExchangeId, Expr, Function, NodeId, ShardId, Table, TableColumn, TableId, Type,
+    Column, ColumnId, Distribution, ExchangeId, Expr, Function, NodeId, ShardId, SortKey, Table, TableColumn, TableId,
+    Type, Value,
     logical::JoinKind,
     plan::{
-        Aggregation, Exceptions, Exchange, Hot, Job, Join, JoinKey, Nodes, Operator, Plan, Route, Scan, Side, Sink,
-        Source, Stage,
+        Aggregation, Exceptions, Exchange, Hot, Job, Join, JoinKey, Nodes, Operator, Plan, Ranges, Route, Scan, Side,
+        Sink, Source, Stage,
     },
 };
 
@@ -246,4 +247,67 @@ fn rows_are_written_by_their_owners() {
     let writes = |plan| accepts(Goal::Write(table(BY_BOTH)), Job { plan, nodes: Nodes::Owners, sink: Sink::Write });
     let by = |key: [u32; 2]| writes(moved(Route::ToShards(key.map(column).into()), scan(BY_FIRST, 0)));
     assert_eq!([by([0, 1]), by([1, 0]), writes(scan(BY_FIRST, 0))], [true, false, false]);
+}
+
+fn ascending(id: u32) -> Vec<SortKey> {
+    vec![SortKey { column: column(id), descending: false, nulls_first: false }]
+}
+
+/// Two rows with the column 0, on every node.
+fn literal_bounds(last: i64) -> Plan {
+    let rows = vec![vec![Value::Int(1)], vec![Value::Int(last)]];
+    Plan { operator: Operator::Values(rows), inputs: vec![], columns: vec![column(0)] }
+}
+
+/// A table, with the node of each row's range in the column 9.
+fn cut(bounds: Plan, nodes: &[u32]) -> Plan {
+    let ranges = Ranges { order: ascending(0), nodes: nodes.iter().map(|&it| NodeId(it)).collect(), output: column(9) };
+    let columns = vec![column(0), column(1), column(9)];
+    Plan { operator: Operator::Ranges(ranges), inputs: vec![scan(BY_FIRST, 0), bounds], columns }
+}
+
+#[test]
+fn a_shuffle_by_ranges_follows_ranges_that_all_nodes_cut_alike() {
+    let by = |range, input| is_valid(moved(Route::ToRange(column(range)), input));
+    assert!(by(9, cut(literal_bounds(5), &[1, 2, 3])));
+    assert!(by(9, cut(moved(Route::Broadcast, scan(BY_FIRST, 0)), &[1, 2, 3])));
+    assert!(!by(9, cut(scan(BY_FIRST, 0), &[1, 2, 3])), "each node has other bounds");
+    assert!(!by(9, cut(moved(Route::Broadcast, scan(BY_FIRST, 4)), &[1, 2, 3])), "the bounds lack the key");
+    assert!(!by(9, cut(literal_bounds(5), &[2, 1, 3])), "the nodes are not in order");
+    assert!(!by(9, cut(literal_bounds(5), &[1, 2, 77])), "a range's node is no receiver");
+    assert!(!by(1, cut(literal_bounds(5), &[1, 2, 3])), "another column names the node");
+    assert!(!by(1, scan(BY_FIRST, 0)), "there are no ranges");
+}
+
+#[test]
+fn two_readings_are_cut_by_the_same_fixed_bounds() {
+    let both = |first, second, nodes| {
+        let inputs = vec![cut(first, &[1, 2, 3]), cut(second, nodes)];
+        is_valid(Plan { operator: Operator::Union, columns: inputs[0].columns.clone(), inputs })
+    };
+    let sampled = || moved(Route::Broadcast, scan(BY_FIRST, 0));
+    assert!(both(literal_bounds(5), literal_bounds(5), &[1, 2, 3]));
+    assert!(!both(literal_bounds(5), literal_bounds(6), &[1, 2, 3]));
+    assert!(!both(literal_bounds(5), literal_bounds(5), &[1, 2, 4]));
+    assert!(!both(sampled(), sampled(), &[1, 2, 3]));
+}
+
+#[test]
+fn packed_rows_are_sorted_as_they_were_cut_and_their_frames_by_position() {
+    let (position, frame) = (column(7), Column { id: ColumnId(8), ty: Type::Bytea });
+    let sorted = |route, by_rows, by_frames: Option<u32>| {
+        let sort = |key, input| above(Operator::Sort { order: ascending(key), count: None }, input);
+        let rows = sort(by_rows, moved(route, cut(literal_bounds(5), &[1, 2, 3])));
+        let (columns, pack) = (rows.columns.clone(), above(Operator::Pack, rows));
+        let packed =
+            exchange(Route::Gather, Nodes::Owners, first_node(), Plan { columns: vec![position, frame], ..pack });
+        let frames = by_frames.map_or(above(Operator::Map(vec![]), packed.clone()), |key| sort(key, packed));
+        let plan = Plan { columns, ..above(Operator::Unpack, Plan { columns: vec![frame], ..frames }) };
+        accepts(Goal::Answer, Job { plan, nodes: first_node(), sink: Sink::Answer })
+    };
+    let by_ranges = || Route::ToRange(column(9));
+    assert!(sorted(by_ranges(), 0, Some(7)));
+    assert!(!sorted(by_ranges(), 1, Some(7)));
+    assert!(!sorted(by_ranges(), 0, None));
+    assert!(!sorted(Route::ToShards(vec![column(0)]), 0, Some(7)));
 }

@@ -3,11 +3,12 @@
 //! Otherwise every row is repeated once for each argument, in all of their columns, which is quadratic in their number.
 
 use itertools::Itertools;
-use model::{Aggregate, AggregateCall, Column, Expr, Result, Type, Value, logical::Logical};
+use model::{Aggregate, AggregateCall, Column, Expr, Physical, Result, Type, Value, logical::Logical};
 
-use super::{Builder, Rankings, is_one_of, sharing::is_cheap, tree};
+use super::{Builder, Rankings, grouping::can_roll_up_distinct, is_one_of, sharing::is_cheap, tree};
 
-/// Each aggregation has its own exchange, which for only two costs more than it saves.
+/// Each aggregation has its own exchange. For only two arguments that costs more than it saves, unless one is a text or a
+/// UUID, which would be copied to be blanked, and would make every key wide (journal 2883).
 const LEAST_ARGUMENTS: usize = 3;
 
 /// From so many on, it pays to hold an input that cannot simply be scanned again.
@@ -28,17 +29,26 @@ type Part = (Logical, Vec<Column>, Vec<(Column, Expr)>);
 
 impl Builder {
     /// As `aggregate`, if `input` can be read again for each list of arguments, and will have the same rows.
+    ///
+    /// With several `sets` it is as `roll_up_distinct`, and the number of the set becomes the first key.
     pub fn aggregate_apart(
         &mut self,
         input: &mut Logical,
-        keys: &mut [Column],
+        keys: &mut Vec<Column>,
+        sets: &[Vec<usize>],
         plain: &[AggregateCall],
         distinct: &[AggregateCall],
     ) -> Result<Option<Logical>> {
         let of_arguments = |args| distinct.iter().filter(|call| &call.args == args).cloned().collect_vec();
         let lists = distinct.iter().map(|call| &call.args).unique().map(of_arguments).collect_vec();
-        let least =
-            if is_cheap(input) && !tree::is_volatile(input) { LEAST_ARGUMENTS } else { LEAST_ARGUMENTS_TO_HOLD };
+        let is_wide = |it: &Column| matches!(it.ty.physical(), Physical::Utf8 | Physical::Bytes16);
+        let least = match is_cheap(input) && !tree::is_volatile(input) {
+            true => LEAST_ARGUMENTS - usize::from(distinct.iter().flat_map(|call| &call.args).any(is_wide)),
+            false => LEAST_ARGUMENTS_TO_HOLD,
+        };
+        if sets.len() > 1 && !(lists.len() <= MOST_AGGREGATIONS && can_roll_up_distinct(keys, sets, plain, distinct)) {
+            return Ok(None);
+        }
         if !(least..=MOST_ARGUMENTS).contains(&lists.len()) || !tree::outer_columns(input).is_empty() {
             return Ok(None);
         }
@@ -56,13 +66,14 @@ impl Builder {
         let mut parts = Vec::new();
         for class in classes {
             parts.push(match &class[..] {
-                [only] => self.aggregate_copy(input, keys, Vec::new(), only.clone())?,
+                [only] => self.aggregate_copy(input, (keys, sets), Vec::new(), only.clone())?,
                 _ => self.aggregate_alike(input, keys, &class)?,
             });
         }
         if !plain.is_empty() {
-            parts.push(self.aggregate_copy(input, keys, plain.to_vec(), Vec::new())?);
+            parts.push(self.aggregate_copy(input, (keys, sets), plain.to_vec(), Vec::new())?);
         }
+        keys.splice(..0, (sets.len() > 1).then(|| parts[0].1[0]));
         let (outputs, mut inputs) = (plain.iter().chain(distinct).map(|call| call.output).collect_vec(), Vec::new());
         for (mut part, own_keys, results) in parts {
             let result = |output: &Column| {
@@ -82,7 +93,7 @@ impl Builder {
         };
         let calls = results.iter().zip(outputs).map(pick).collect();
         Ok(Some(tree::aggregate(
-            Logical::Union { inputs, columns: [keys, &results[..]].concat() },
+            Logical::Union { inputs, columns: [&keys[..], &results].concat() },
             keys.to_vec(),
             calls,
         )))
@@ -91,17 +102,21 @@ impl Builder {
     fn aggregate_copy(
         &mut self,
         input: &Logical,
-        keys: &[Column],
+        (keys, sets): (&[Column], &[Vec<usize>]),
         mut plain: Calls,
         mut distinct: Calls,
     ) -> Result<Part> {
-        let ((copy, renaming), mut results) = (self.copy(input)?, Vec::new());
+        let ((mut copy, renaming), mut results) = (self.copy(input)?, Vec::new());
         for call in plain.iter_mut().chain(&mut distinct) {
             tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
             let own = self.twin(call.output);
             results.push((std::mem::replace(&mut call.output, own), own.into()));
         }
-        let keys = keys.iter().map(|key| renaming[key]).collect_vec();
+        let mut keys = keys.iter().map(|key| renaming[key]).collect_vec();
+        if sets.len() > 1 {
+            let set = self.roll_up_distinct(&mut copy, &mut keys, sets, (&plain, &distinct));
+            return Ok((copy, set.into_iter().chain(keys).collect(), results));
+        }
         Ok((self.aggregate(copy, keys.clone(), plain, distinct, &Rankings::new()), keys, results))
     }
 

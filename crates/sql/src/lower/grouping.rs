@@ -102,14 +102,7 @@ impl Builder {
         sets: &[Vec<usize>],
         (plain, distinct): (&[AggregateCall], &[AggregateCall]),
     ) -> Option<Column> {
-        // PostgreSQL adds distinct floats in their order.
-        let is_orderless = |call: &AggregateCall| {
-            call.order.is_empty()
-                && !(call.function == Aggregate::Sum && matches!(call.output.ty, Type::Real | Type::Double))
-        };
-        let can_merge = |call: &AggregateCall| call.function.merge().is_some() && call.order.is_empty();
-        let has_finest = sets.iter().any(|set| (0..keys.len()).all(|key| set.contains(&key)));
-        (has_finest && plain.iter().all(can_merge) && distinct.iter().all(is_orderless)).then_some(())?;
+        can_roll_up_distinct(keys, sets, plain, distinct).then_some(())?;
         let (mut parts, mut distinct) = (plain.to_vec(), distinct.to_vec());
         let with_arguments = |keys: &[Column], calls: &[AggregateCall]| {
             keys.iter().chain(calls.iter().flat_map(|call| &call.args)).copied().collect_vec()
@@ -202,6 +195,22 @@ impl Builder {
             call.args.splice(..call.args.len().min(1), [first]);
         }
     }
+}
+
+pub fn can_roll_up_distinct(
+    keys: &[Column],
+    sets: &[Vec<usize>],
+    plain: &[AggregateCall],
+    distinct: &[AggregateCall],
+) -> bool {
+    // PostgreSQL adds distinct floats in their order.
+    let is_orderless = |call: &AggregateCall| {
+        call.order.is_empty()
+            && !(call.function == Aggregate::Sum && matches!(call.output.ty, Type::Real | Type::Double))
+    };
+    let can_merge = |call: &AggregateCall| call.function.merge().is_some() && call.order.is_empty();
+    let has_finest = sets.iter().any(|set| (0..keys.len()).all(|key| set.contains(&key)));
+    has_finest && plain.iter().all(can_merge) && distinct.iter().all(is_orderless)
 }
 
 /// A count of distinct rows has their fields as further arguments, which it needs only until repeated rows are gone.

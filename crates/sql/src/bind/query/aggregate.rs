@@ -22,6 +22,9 @@ pub const NAMES: &[&str] = &[
     "stddev_pop", "stddev_samp", "string_agg", "sum", "var_pop", "var_samp", "variance",
 ];
 
+const BITWISE: [(Aggregate, &str); 3] =
+    [(Aggregate::BitAnd, "bit_and"), (Aggregate::BitOr, "bit_or"), (Aggregate::BitXor, "bit_xor")];
+
 /// GROUPING gives an integer with one bit for each.
 const MAX_GROUPING_ARGUMENTS: usize = 31;
 
@@ -216,6 +219,13 @@ impl QueryBinder<'_> {
             }
             ("string_agg", [Bytea | Unknown, Bytea | Unknown], _) => {
                 (vec![Bytea; 2], vec![(Aggregate::StringAgg, "string_agg", Bytea)], Finish::AsItIs)
+            }
+            (_, &[ty @ (SmallInt | Integer | BigInt)], _)
+                if let Some((function, name)) = BITWISE.into_iter().find(|it| it.1 == name)
+                    && call.over.is_some()
+                    && self.schema.has_bitwise_aggregates() =>
+            {
+                (vec![ty], vec![(function, name, ty)], Finish::AsItIs)
             }
             _ if let Some(name) = Gathering::NAMES.into_iter().find(|known| *known == name) => {
                 let finish = self.gathering(call, &mut args)?;
