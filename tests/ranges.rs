@@ -79,3 +79,45 @@ async fn the_latest_rows_of_keys_stay_where_they_are() {
                FROM (SELECT DISTINCT ON (id - id / 9) * FROM t ORDER BY id - id / 9, id DESC) q";
     assert!(plan_with(&client, "late_columns", sql).await.contains("First row by"));
 }
+
+#[tokio::test]
+async fn dense_ranks_and_neighbours_reach_across_pieces() {
+    let (_cluster, client) = start().await;
+    for partition in ["", "PARTITION BY hot", "PARTITION BY float = 0, padded IS NULL"] {
+        for key in ["hot", "float DESC", "word", "amount NULLS FIRST"] {
+            let sql = format!(
+                "SELECT id, dense_rank() OVER peers, rank() OVER peers, lag(word) OVER rows, lead(amount) OVER rows,
+                        lag(hot, 1, -id) OVER rows, lead(float, 1, 0.5) OVER rows, sum(hot) OVER rows
+                 FROM t WINDOW peers AS ({partition} ORDER BY {key}), rows AS ({partition} ORDER BY {key}, id) ORDER BY id"
+            );
+            let plan = plan_with(&client, "ranges", &sql).await;
+            assert!(plan.contains("groups of earlier pieces") && plan.contains("of the next piece"), "{plan}");
+        }
+    }
+}
+
+/// Each row also has two long texts that hardly compress.
+async fn start_wide() -> (Cluster, Client) {
+    let (cluster, client) = start().await;
+    let wide = "SELECT id, nullif(id % 29000, 5)::text AS key, note || md5(note) AS a, md5(-id || note) || md5(id || note) AS b";
+    client.run(&format!("CREATE TABLE w AS {wide} FROM t DISTRIBUTED BY (a); ANALYZE w")).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn a_windows_results_return_to_wide_rows() {
+    let (_cluster, client) = start_wide().await;
+    let sql = "SELECT sum(n * id), max(a || n), min(b || before)
+               FROM (SELECT *, rank() OVER x AS n, lag(id) OVER x AS before FROM w WINDOW x AS (PARTITION BY key ORDER BY id)) q";
+    assert!(plan_with(&client, "late_columns", sql).await.contains("Send to the node that asked"));
+}
+
+#[tokio::test]
+async fn wide_rows_ask_for_a_match_by_their_keys_alone() {
+    let (_cluster, client) = start_wide().await;
+    let exists = |shift| format!("EXISTS (SELECT FROM t WHERE (t.id + {shift})::text = w.key)");
+    for test in [format!("NOT {}", exists(300)), exists(300), format!("({} OR id % 9 = 0)", exists(20000))] {
+        let sql = format!("SELECT count(*), count(key), max(a || b), min(b) FROM w WHERE {test}");
+        assert!(plan_with(&client, "fetching", &sql).await.contains("Send to the node that asked"));
+    }
+}

@@ -67,18 +67,12 @@ fn by_sorting(
     if window.partition.is_empty() || joins_texts {
         return Ok(vec![compute(input, limits)?]);
     }
-    let (numbered, output) = (Numbered::new(window, columns, output)?.map(Arc::new), output.to_vec());
+    let numbered = Numbered::new(window, columns, output)?.map(Arc::new);
     shares::run(columns, &window.partition, input, limits, move |input, size, limits| {
         let Some(numbered) = &numbered else { return compute(input, limits) };
-        let Numbered { columns, window, .. } = &**numbered;
+        let Numbered { columns, window, delivered, .. } = &**numbered;
         match numbered.try_number(input, size, limits) {
-            Ok(input) => on_one_tape(
-                columns.clone(),
-                window.clone(),
-                projection_to(&output, columns, window)?,
-                input,
-                limits.clone(),
-            ),
+            Ok(input) => on_one_tape(columns.clone(), window.clone(), delivered.clone(), input, limits.clone()),
             Err(input) => compute(input, limits),
         }
     })

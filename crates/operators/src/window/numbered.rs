@@ -25,6 +25,8 @@ const SPARE_DIVISOR: usize = 4;
 pub struct Numbered {
     pub window: Window,
     pub columns: Vec<Column>,
+    /// Chooses the output among those and the results.
+    pub delivered: Projection,
     partition: Vec<(usize, Type)>,
     projection: Projection,
 }
@@ -51,6 +53,7 @@ impl Numbered {
             window: Window { partition: vec![number], ..window.clone() },
             partition: positions(columns, &window.partition)?.into_iter().zip(types).collect(),
             projection: Projection::new(&[columns, &[number]].concat(), &kept)?,
+            delivered: super::projection_to(output, &kept, window)?,
             columns: kept,
         }))
     }

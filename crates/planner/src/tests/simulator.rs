@@ -94,7 +94,10 @@ impl Simulator {
                     matches!(scan.source, Source::Whole(_))
                         || owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
                 };
-                let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
+                // A row that has no id of its own gets its position as one.
+                let with_id = |(number, row): (i64, &Row)| [&row[..], &[Value::Int(0), Value::Int(number)]].concat();
+                let rows = (0..).zip(rows).filter(|it| self.home(table, it.1).is_none_or(is_read));
+                let rows = rows.map(with_id).collect_vec();
                 pick(&rows, &scan.columns).filter(&scan.filter)
             }
             Operator::Held { id, positions } => {
