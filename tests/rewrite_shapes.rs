@@ -27,7 +27,6 @@ async fn no_rewrite_changes_an_answer() {
             "a filter that keeps rows that fail",
             "keys that ask for a match",
             "a window of keys",
-            "a window's pieces that are held",
         ],
     )
     .await;

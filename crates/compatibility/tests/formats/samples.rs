@@ -147,7 +147,7 @@ fn exchanged_keys() -> String {
     };
     let mut bytes = Vec::new();
     for ty in [Type::Text, Type::Uuid] {
-        let column = |distinct| Value::to_array(ty, &Vec::from_iter((0..3000).map(|row| key(ty, row % distinct))));
+        let column = |distinct: u64| Value::to_array(ty, &Vec::from_iter((0..3000).map(|row| key(ty, row % distinct))));
         let batch = RecordBatch::try_new(schema_of([ty; 2]), [300, 3000].map(column).into()).unwrap();
         bytes.extend(exchange::Encoder::new(model::ClusterVersion::V7, true).encode(&batch).unwrap());
     }
