@@ -19,10 +19,19 @@ const TURN_ROWS: u64 = 16_384;
 /// All turns' operators are made at the start.
 const MOST_TURNS: usize = 16;
 
+/// Workers that share a table wait for one another half a dozen times. So turns run side by side, each on fewer workers,
+/// while their tables would take only this part of the query's share by these guesses (journal 2843).
+const LANES_SHARE_DIVISOR: usize = 4;
+const INDEX_BYTES_PER_ROW: usize = 24;
+const NUMBER_BYTES: usize = 8;
+const TEXT_BYTES: usize = 64;
+
 /// This node's shards for each turn, and those that each of the two scans answers for.
 pub struct Turns {
     turns: Vec<Vec<SplitId>>,
     covered: [Vec<SplitId>; 2],
+    /// So many turns run side by side, each on its part of the workers.
+    lanes: usize,
 }
 
 /// None unless all matches are within a shard, and the shards are large enough for several turns.
@@ -47,7 +56,17 @@ pub fn turns(participant: &Participant, plan: &Plan, join: &Join, workers: usize
     let least_shards = (TURN_ROWS * workers as u64).div_ceil(shard_rows.max(1)) as usize;
     let count = (shards.len() / least_shards).min(MOST_TURNS);
     let turn = |turn: usize| shards[turn * shards.len() / count..(turn + 1) * shards.len() / count].to_vec();
-    (count > 1).then(|| Turns { turns: (0..count).map(turn).collect(), covered })
+    if count <= 1 {
+        return None;
+    }
+    let columns = &plan.inputs[usize::from(join.build == Side::Right)].columns;
+    let value_bytes = |it: &Column| if it.ty.physical().varies_in_length() { TEXT_BYTES } else { NUMBER_BYTES };
+    let row_bytes = INDEX_BYTES_PER_ROW + columns.iter().map(value_bytes).sum::<usize>();
+    let turn_bytes = (shard_rows as usize * shards.len().div_ceil(count)).saturating_mul(row_bytes);
+    let most_lanes = participant.account.share_bytes() / LANES_SHARE_DIVISOR / turn_bytes.max(1);
+    let is_even = |lanes: &usize| count.is_multiple_of(*lanes) && workers.is_multiple_of(*lanes);
+    let lanes = (1..=most_lanes.min(count)).rfind(is_even).unwrap_or(1);
+    Some(Turns { turns: (0..count).map(turn).collect(), covered, lanes })
 }
 
 fn scan_below(plan: &Plan) -> Option<&Scan> {
@@ -76,15 +95,16 @@ impl Pipelines<'_> {
         plan: &Plan,
         join: &Join,
         filters: &[ProbeFilter],
-        Turns { turns, covered }: Turns,
+        Turns { turns, covered, lanes }: Turns,
     ) -> Result<Vec<Batches>> {
         covered.iter().for_each(|splits| self.coverage.add_scan(splits));
-        let mut workers = Vec::<Vec<Batches>>::new();
-        for shards in turns {
-            let streams = self.reading_only(shards, |pipelines| pipelines.join(plan, join, filters))?;
+        let mut workers_by_lane = Vec::from_iter((0..lanes).map(|_| Vec::<Vec<Batches>>::new()));
+        for (at, shards) in turns.into_iter().enumerate() {
+            let join = |pipelines: &mut Self| pipelines.on_part_of_workers(lanes, |it| it.join(plan, join, filters));
+            let (streams, workers) = (self.reading_only(shards, join)?, &mut workers_by_lane[at % lanes]);
             workers.resize_with(workers.len().max(streams.len()), Vec::new);
             workers.iter_mut().zip(streams).for_each(|(turns, stream)| turns.push(stream));
         }
-        Ok(workers.into_iter().map(|turns| stream::iter(turns).flatten().boxed()).collect())
+        Ok(workers_by_lane.into_iter().flatten().map(|turns| stream::iter(turns).flatten().boxed()).collect())
     }
 }

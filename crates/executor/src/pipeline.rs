@@ -133,6 +133,15 @@ impl<'a> Pipelines<'a> {
         made
     }
 
+    /// The operators that are made meanwhile have one in so many of the workers.
+    pub fn on_part_of_workers<T>(&mut self, one_in: usize, make: impl FnOnce(&mut Self) -> T) -> T {
+        let all = self.context.workers;
+        self.context.workers = all / one_in;
+        let made = make(self);
+        self.context.workers = all;
+        made
+    }
+
     /// `filters` come from joins above, which have no use for rows that fail them.
     fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())

@@ -30,10 +30,28 @@ const CEILING_PERCENT: usize = 88;
 /// So much more is withheld than is needed, or every small rise would make the allocator give up its free pages.
 const MARGIN_PERCENT: usize = 5;
 
+/// Up to this part of the budget, the allocator keeps its free pages. Faulting them in again took a twentieth of all
+/// CPU time on small nodes (journal 2842).
+const FREE_PAGES_PERCENT: usize = 70;
+
+/// Counting free pages takes tens of microseconds, so the count stands for this long.
+const COUNT_LASTS: Duration = Duration::from_millis(20);
+
+/// What the backstop needs of the process's allocator.
+#[derive(Clone, Copy)]
+pub struct Allocator {
+    /// How many of so many resident bytes are free pages that it keeps. It may say fewer.
+    pub free_bytes: fn(usize) -> usize,
+    pub release_free_pages: fn(),
+}
+
 pub struct Backstop {
     pub(crate) budget_bytes: usize,
     pub(crate) resident_bytes: Box<dyn FnMut() -> usize + Send>,
     release_free_pages: fn(),
+    count_free_bytes: fn(usize) -> usize,
+    /// The last count, and when it was made.
+    free_bytes: Option<(usize, Instant)>,
     looked_at: Instant,
     canceled_at: Option<Instant>,
     withheld_bytes: usize,
@@ -50,7 +68,8 @@ pub(crate) struct Verdict {
 
 impl Backstop {
     /// Watches this process's anonymous resident memory, and sets the ceiling for it. Only Linux reports it.
-    pub fn for_process(budget_bytes: usize, page_bytes: usize, release_free_pages: fn()) -> Option<Self> {
+    pub fn for_process(budget_bytes: usize, page_bytes: usize, allocator: Allocator) -> Option<Self> {
+        let Allocator { free_bytes: count_free_bytes, release_free_pages } = allocator;
         let file = File::open("/proc/self/statm").ok()?;
         let pages = move || {
             let mut line = [0; 128];
@@ -63,7 +82,7 @@ impl Backstop {
         let own = resident.clone();
         let backstop = Self::new(budget_bytes, move || own(), release_free_pages);
         Ceiling::new(budget_bytes / 100 * CEILING_PERCENT, move || resident(), release_free_pages).install();
-        Some(backstop)
+        Some(Self { count_free_bytes, ..backstop })
     }
 
     pub(crate) fn new(
@@ -72,7 +91,16 @@ impl Backstop {
         release_free_pages: fn(),
     ) -> Self {
         let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
-        Self { budget_bytes, resident_bytes, release_free_pages, looked_at, canceled_at: None, withheld_bytes: 0 }
+        Self {
+            budget_bytes,
+            resident_bytes,
+            release_free_pages,
+            count_free_bytes: |_| 0,
+            free_bytes: None,
+            looked_at,
+            canceled_at: None,
+            withheld_bytes: 0,
+        }
     }
 
     pub(crate) fn is_due(&self) -> bool {
@@ -88,17 +116,28 @@ impl Backstop {
         }
     }
 
+    fn free_bytes(&mut self, resident_bytes: usize) -> usize {
+        self.free_bytes.take_if(|(_, counted_at)| counted_at.elapsed() >= COUNT_LASTS);
+        self.free_bytes.get_or_insert_with(|| ((self.count_free_bytes)(resident_bytes), Instant::now())).0
+    }
+
     pub(crate) fn look(&mut self, pool_bytes: usize, reserved_bytes: usize) -> Verdict {
-        let part = |percent| self.budget_bytes / 100 * percent;
+        let budget_bytes = self.budget_bytes;
+        let part = |percent| budget_bytes / 100 * percent;
         let (spill_bytes, cancel_bytes, margin_bytes) =
             (part(SPILL_PERCENT), part(CANCEL_PERCENT), part(MARGIN_PERCENT));
         // What the process would hold if the whole pool were reserved.
         let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
         let mut resident_bytes = (self.resident_bytes)();
-        let has_risen = at_worst(resident_bytes) > spill_bytes + self.withheld_bytes || resident_bytes > cancel_bytes;
+        // Free pages that the allocator keeps are no reason to spill.
+        let most_bytes = spill_bytes + self.withheld_bytes;
+        if at_worst(resident_bytes) > most_bytes && resident_bytes <= part(FREE_PAGES_PERCENT) {
+            resident_bytes = resident_bytes.saturating_sub(self.free_bytes(resident_bytes));
+        }
+        let has_risen = at_worst(resident_bytes) > most_bytes || resident_bytes > cancel_bytes;
         if has_risen {
-            // Free pages that the allocator keeps are no reason to spill.
             (self.release_free_pages)();
+            self.free_bytes = None;
             resident_bytes = (self.resident_bytes)();
         }
         let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
@@ -138,5 +177,16 @@ mod tests {
         assert_eq!(look(&[60, 60]), (15, false, false));
         assert_eq!(look(&[85, 85]), (40, true, false));
         assert_eq!(look(&[95, 95]), (50, true, true));
+    }
+
+    #[test]
+    fn free_pages_stay_until_the_process_nears_its_budget() {
+        let is_released = |resident: usize, count_free_bytes| {
+            thread_local!(static IS_RELEASED: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+            Backstop { count_free_bytes, ..Backstop::new(100, move || resident, || IS_RELEASED.set(true)) }
+                .look(50, 20);
+            IS_RELEASED.take()
+        };
+        assert_eq!([is_released(70, |_| 25), is_released(70, |_| 15), is_released(71, |_| 25)], [false, true, true]);
     }
 }

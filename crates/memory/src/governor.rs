@@ -16,6 +16,7 @@ use crate::{
     Backstop, SpillFile, Spooled, Tenancy, Watch, crowding,
     file_calls::await_lock,
     hot_cache::Spare,
+    loans::Loans,
     spill_file::{Disk, Spilled},
     tenants::{Tenants, memory_share},
     watch,
@@ -46,6 +47,7 @@ pub struct Governor {
     pub(crate) evicting: Mutex<()>,
     /// Caches that are emptied when memory is short.
     spare: Mutex<Vec<Weak<dyn Spare>>>,
+    pub(crate) loans: Loans,
     backstop: Mutex<Option<Backstop>>,
     withheld_bytes: AtomicUsize,
     admits: AtomicBool,
@@ -80,6 +82,7 @@ impl Governor {
             resting_bytes: AtomicUsize::new(0),
             evicting: Mutex::default(),
             spare: Mutex::default(),
+            loans: Loans::default(),
             backstop: Mutex::default(),
             withheld_bytes: AtomicUsize::new(0),
             admits: AtomicBool::new(true),
@@ -151,10 +154,11 @@ impl Governor {
         if let Some(mut backstop) = self.backstop.try_lock()
             && let Some(backstop) = backstop.as_mut().filter(|backstop| backstop.is_due())
         {
-            let verdict = backstop.look(self.pool_bytes, self.used_bytes());
+            let verdict = backstop.look(self.pool_bytes, self.used_bytes() + self.lent_bytes());
             self.withheld_bytes.store(verdict.withheld_bytes, Relaxed);
             self.admits.store(!verdict.stop_admitting, Relaxed);
-            if verdict.cancel_largest {
+            let has_recalled = self.recall_loans(if verdict.stop_admitting { usize::MAX } else { 0 });
+            if verdict.cancel_largest && !has_recalled {
                 self.cancel_largest();
             }
         }
@@ -163,12 +167,18 @@ impl Governor {
     /// Whether the process is far enough from its budget to start another statement.
     pub fn admits(&self) -> bool {
         self.check();
+        self.is_admitting()
+    }
+
+    /// As of the last look.
+    pub(crate) fn is_admitting(&self) -> bool {
         self.admits.load(Relaxed)
     }
 
     /// Whether the process could grow by this much before a statement would be canceled.
     pub fn has_headroom(&self, bytes: usize) -> bool {
-        self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes))
+        let fits = || self.backstop.lock().as_mut().is_none_or(|backstop| backstop.has_headroom(bytes));
+        fits() || self.recall_loans(usize::MAX) && fits()
     }
 
     /// Limits the size of all spill files together.
@@ -203,8 +213,9 @@ impl Governor {
         self.resting_bytes.fetch_add(bytes, Relaxed);
     }
 
-    /// Writes out finished spools until the pool holds all that was granted. Others who need the room wait meanwhile.
+    /// Recalls loans and writes out finished spools until the pool holds all that was granted. Others who need the room wait meanwhile.
     fn make_room(&self) {
+        self.recall_loans(0);
         let is_over = || self.resting_bytes.load(Relaxed) > 0 && self.used_bytes() > self.open_bytes();
         if is_over()
             && let Ok(_turn) = await_lock(|patience| self.evicting.try_lock_for(patience))
@@ -236,7 +247,7 @@ impl Governor {
         }
     }
 
-    fn open_bytes(&self) -> usize {
+    pub(crate) fn open_bytes(&self) -> usize {
         self.pool_bytes.saturating_sub(self.withheld_bytes.load(Relaxed))
     }
 }

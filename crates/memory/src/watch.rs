@@ -102,7 +102,11 @@ pub fn check_every(step: usize) -> Result<()> {
 #[inline]
 pub fn check_room(bytes: usize) -> Result<()> {
     check()?;
-    if bytes <= SMALL_STEP_BYTES || ceiling::ask_ahead(bytes) { Ok(()) } else { check() }
+    if bytes <= SMALL_STEP_BYTES {
+        return Ok(());
+    }
+    current().inspect(|watch| _ = watch.0.account.governor().recall_loans(bytes));
+    if ceiling::ask_ahead(bytes) { Ok(()) } else { check() }
 }
 
 /// `check_room` for whatever an operator, an encoder or a spill does with a batch. A row cannot be cut, so a batch of one

@@ -4,13 +4,13 @@
 //! the batch before it had. Code that has no loop for a form calls `flatten` first, which is always right. So a batch is
 //! bounded by what it takes once it is flat.
 
-use std::sync::Arc;
+use std::{cell::RefCell, collections::VecDeque, sync::Arc};
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, Decimal64Array, DictionaryArray, RecordBatch, RecordBatchOptions, UInt32Array},
     buffer::BooleanBuffer,
     compute,
-    datatypes::{DataType, Decimal64Type, Decimal128Type, Field, Schema, SchemaRef, UInt32Type},
+    datatypes::{DataType, Decimal64Type, Decimal128Type, Field, Fields, Schema, SchemaRef, UInt32Type},
 };
 use futures::{StreamExt, TryStreamExt};
 
@@ -21,6 +21,10 @@ const EVEN_SLACK_BYTES: usize = 16;
 
 /// Hashing an entry costs about as much as copying the texts of this many rows.
 const ROWS_WORTH_AN_ENTRY: usize = 4;
+
+/// A thread remembers so many schemas of up to so many columns, since an operator's batches mostly have the same forms.
+const REMEMBERED_SCHEMAS: usize = 16;
+const MOST_REMEMBERED_COLUMNS: usize = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Form {
@@ -183,27 +187,30 @@ pub fn positions(bits: &BooleanBuffer) -> Vec<u32> {
 
 /// A batch of arrays in any form. Each must have the same flat type as its field in `schema`.
 pub fn batch(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
-    retyped(schema, arrays, rows, |old, new| flat_type(old) == flat_type(new))
+    retyped(schema, arrays, rows, true)
 }
 
-fn retyped(
-    schema: &SchemaRef,
-    arrays: Vec<ArrayRef>,
-    rows: usize,
-    may_become: fn(&DataType, &DataType) -> bool,
-) -> Result<RecordBatch> {
-    let changes = |(field, array): &(&Arc<Field>, &ArrayRef)| {
-        field.data_type() != array.data_type() && may_become(field.data_type(), array.data_type())
+fn retyped(schema: &SchemaRef, arrays: Vec<ArrayRef>, rows: usize, keeps_flat_types: bool) -> Result<RecordBatch> {
+    thread_local!(static MADE: RefCell<VecDeque<(SchemaRef, bool, SchemaRef)>> = const { RefCell::new(VecDeque::new()) });
+    let fits = |schema: &SchemaRef| schema.fields().iter().zip(&arrays).all(|it| it.0.data_type() == it.1.data_type());
+    let field = |(field, array): (&Arc<Field>, &ArrayRef)| {
+        let (old, new) = (field.data_type(), array.data_type());
+        let changes = old != new && (!keeps_flat_types || flat_type(old) == flat_type(new));
+        if changes { Arc::new(Field::new(field.name(), new.clone(), true)) } else { field.clone() }
     };
-    let field = |pair: (&Arc<Field>, &ArrayRef)| match changes(&pair) {
-        true => Arc::new(Field::new(pair.0.name(), pair.1.data_type().clone(), true)),
-        false => pair.0.clone(),
+    let known_or_new = |made: &mut VecDeque<(SchemaRef, bool, SchemaRef)>| {
+        if let Some(it) = made.iter().find(|it| Arc::ptr_eq(&it.0, schema) && it.1 == keeps_flat_types && fits(&it.2)) {
+            return it.2.clone();
+        }
+        let new = Arc::new(Schema::new(Fields::from_iter(schema.fields().iter().zip(&arrays).map(field))));
+        if arrays.len() <= MOST_REMEMBERED_COLUMNS {
+            made.truncate(REMEMBERED_SCHEMAS - 1);
+            made.push_front((schema.clone(), keeps_flat_types, new.clone()));
+        }
+        new
     };
-    let pairs = || schema.fields().iter().zip(&arrays);
-    let schema = match schema.fields().len() == arrays.len() && pairs().any(|pair| changes(&pair)) {
-        true => Arc::new(Schema::new(pairs().map(field).collect::<arrow::datatypes::Fields>())),
-        false => schema.clone(),
-    };
+    let stays = schema.fields().len() != arrays.len() || fits(schema);
+    let schema = if stays { schema.clone() } else { MADE.with_borrow_mut(known_or_new) };
     Ok(RecordBatch::try_new_with_options(schema, arrays, &RecordBatchOptions::new().with_row_count(Some(rows)))?)
 }
 
@@ -247,7 +254,7 @@ pub fn flatten_stream(batches: Batches) -> Batches {
 /// The batch with each column in the form, or of the type, that `change` gives it.
 pub fn map_columns(batch: &RecordBatch, change: impl FnMut(&ArrayRef) -> ArrayRef) -> RecordBatch {
     let arrays = batch.columns().iter().map(change).collect();
-    retyped(batch.schema_ref(), arrays, batch.num_rows(), |_, _| true).expect("each column keeps its rows")
+    retyped(batch.schema_ref(), arrays, batch.num_rows(), false).expect("each column keeps its rows")
 }
 
 #[cfg(test)]

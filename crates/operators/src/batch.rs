@@ -62,6 +62,11 @@ pub fn is_copied(ty: &DataType) -> bool {
     model::Physical::of(ty).has_equal_spellings()
 }
 
+/// Unlike `slice`, it makes no new arrays if these are all of the rows.
+pub fn part(batch: &RecordBatch, start: usize, rows: usize) -> RecordBatch {
+    if rows == batch.num_rows() { batch.clone() } else { batch.slice(start, rows) }
+}
+
 pub fn take_rows(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
     let rows = UInt32Array::from(rows);
     let arrays = batch.columns().iter().map(|array| expression::take(array, &rows));

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use model::{Batches, Column, Error, Expr, Result, SqlState, Value, logical::Series, plan::Plan};
 
 use crate::{
-    batch::{Projection, even_out, new_batch, schema_for, take_rows},
+    batch::{Projection, even_out, new_batch, part, schema_for, take_rows},
     limits::Limits,
     workers::{self, merge, yield_if_due},
 };
@@ -93,7 +93,7 @@ fn in_steps(
                 let (batch, mut start) = (batch?, 0);
                 while start < batch.num_rows() {
                     let rows = step_rows.min(most_rows).min(batch.num_rows() - start);
-                    match compute(&batch.slice(start, rows)) {
+                    match compute(&part(&batch, start, rows)) {
                         Err(error) if rows > 1 && is_beyond_limit(&error) => step_rows = rows.div_ceil(4),
                         computed => {
                             let (computed, made_bytes) = computed?;

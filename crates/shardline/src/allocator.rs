@@ -12,9 +12,14 @@ use std::{
     time::{Duration, Instant},
 };
 
-use memory::Backstop;
+use memory::{Allocator, Backstop};
 use nix::unistd::{SysconfVar, sysconf};
+use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, MALLOCX_ZERO};
 use tikv_jemallocator::Jemalloc;
+
+/// Blocks of this size come from one arena, whichever thread asks. The next table then finds the pages of the last, which
+/// it would seldom do among one arena for each worker (journal 2842).
+const LARGE_BYTES: usize = 1 << 20;
 
 /// Charges every allocation to the statement that is running on the thread.
 struct Charging;
@@ -28,13 +33,17 @@ unsafe impl GlobalAlloc for Charging {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         memory::allocating(layout.size());
-        recent_blocks::take(layout).unwrap_or_else(|| unsafe { Jemalloc.alloc(layout) })
+        recent_blocks::take(layout)
+            .or_else(|| large_block(layout, 0))
+            .unwrap_or_else(|| unsafe { Jemalloc.alloc(layout) })
     }
 
     #[inline]
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         memory::allocating(layout.size());
-        let Some(block) = recent_blocks::take(layout) else { return unsafe { Jemalloc.alloc_zeroed(layout) } };
+        let Some(block) = recent_blocks::take(layout) else {
+            return large_block(layout, MALLOCX_ZERO).unwrap_or_else(|| unsafe { Jemalloc.alloc_zeroed(layout) });
+        };
         unsafe { block.write_bytes(0, layout.size()) };
         block
     }
@@ -45,7 +54,10 @@ unsafe impl GlobalAlloc for Charging {
         let asked_bytes = new_bytes.checked_sub(layout.size()).map_or(0, |more_bytes| more_bytes.max(layout.size()));
         memory::allocating(asked_bytes);
         memory::freed(asked_bytes + layout.size() - new_bytes);
-        unsafe { Jemalloc.realloc(old, layout, new_bytes) }
+        match large_flags(new_bytes, layout.align()) {
+            Some(flags) => unsafe { tikv_jemalloc_sys::rallocx(old.cast(), new_bytes, flags).cast() },
+            None => unsafe { Jemalloc.realloc(old, layout, new_bytes) },
+        }
     }
 
     #[inline]
@@ -55,6 +67,18 @@ unsafe impl GlobalAlloc for Charging {
             unsafe { Jemalloc.dealloc(old, layout) }
         }
     }
+}
+
+#[inline]
+fn large_flags(bytes: usize, align_bytes: usize) -> Option<i32> {
+    (bytes >= LARGE_BYTES).then(|| MALLOCX_ARENA(0) | MALLOCX_ALIGN(align_bytes) | MALLOCX_TCACHE_NONE)
+}
+
+#[inline]
+#[expect(unsafe_code, reason = "the size is not zero, and the first arena always exists")]
+fn large_block(layout: Layout, more_flags: i32) -> Option<*mut u8> {
+    let flags = large_flags(layout.size(), layout.align())?;
+    Some(unsafe { tikv_jemalloc_sys::mallocx(layout.size(), flags | more_flags).cast() })
 }
 
 /// Each arena keeps free pages of its own, and the default is four arenas for each core of the machine, however
@@ -71,7 +95,20 @@ pub fn backstop(budget_bytes: usize) -> Option<Backstop> {
     #[cfg(target_env = "gnu")]
     restrain_malloc();
     let page_bytes = sysconf(SysconfVar::PAGE_SIZE).ok()??;
-    Backstop::for_process(budget_bytes, page_bytes as usize, release_free_pages)
+    Backstop::for_process(budget_bytes, page_bytes as usize, Allocator { free_bytes, release_free_pages })
+}
+
+/// jemalloc also counts pages that were never touched, both as free and as in use. So the lower of two figures is taken.
+#[expect(unsafe_code, reason = "jemalloc is told the size of what it may read")]
+fn free_bytes(resident_bytes: usize) -> usize {
+    // Its statistics are those of the last epoch.
+    let mut epoch = 1_u64;
+    unsafe {
+        tikv_jemalloc_sys::mallctl(c"epoch".as_ptr(), null_mut(), null_mut(), (&raw mut epoch).cast(), size_of::<u64>())
+    };
+    let [page_bytes, free_pages, used_pages] =
+        [c"arenas.page", c"stats.arenas.4096.pdirty", c"stats.arenas.4096.pactive"].map(read_word);
+    (free_pages * page_bytes).min(resident_bytes.saturating_sub(used_pages * page_bytes))
 }
 
 /// Libraries in C, such as Zstandard, use glibc's allocator. Once that has freed a large block, it keeps blocks of that size
@@ -119,9 +156,14 @@ pub fn release_thread_memory(after_bytes: usize) {
     }
 }
 
-#[expect(unsafe_code, reason = "jemalloc is told the size of what it may write")]
 fn counter(name: &CStr) -> *const u64 {
-    let (mut value, mut size) = (std::ptr::null::<u64>(), size_of::<*const u64>());
+    std::ptr::with_exposed_provenance(read_word(name))
+}
+
+/// A size or an address, or zero if jemalloc has none by that name.
+#[expect(unsafe_code, reason = "jemalloc is told the size of what it may write")]
+fn read_word(name: &CStr) -> usize {
+    let (mut value, mut size) = (0, size_of::<usize>());
     unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), (&raw mut value).cast(), &raw mut size, null_mut(), 0) };
     value
 }

@@ -1,6 +1,6 @@
 use std::{
     cell::{OnceCell, RefCell},
-    ops::Range,
+    ops::{Range, RangeInclusive},
     path::PathBuf,
     sync::Arc,
 };
@@ -14,12 +14,12 @@ use arrow::{
 };
 use expression::take;
 use model::{Result, Type, form};
-use vectors::Clamped;
 
 use crate::{
+    column_cache::{CachedChunk, Place},
+    decoded::{Decoded, Purpose},
     index::{Chunk, Encoding, Page},
-    packing::{unpack_keys, unpack_offsets},
-    page::{Encoded, decode_dictionary, widen},
+    page::{Encoded, decode_dictionary},
 };
 
 /// With fewer than one row in this many wanted, finding each among the values costs less than giving all NULLs their rows.
@@ -34,24 +34,9 @@ pub(crate) struct ChunkReader<'a> {
     decoded: Option<(usize, Decoded)>,
     /// Whether a condition reads it too. If not, a page is let go as soon as its last row has been read.
     is_tested: bool,
-}
-
-/// All rows of a page, in the form from which some of them are the cheapest to pick.
-enum Decoded {
-    Values(ArrayRef),
-    Keys(ScalarBuffer<u32>),
-    Offsets {
-        base: i64,
-        offsets: Vec<u32>,
-        nulls: Option<NullBuffer>,
-    },
-    /// The offsets of only those rows that are not NULL. Each word of `ranks` has a bit for each of 32 rows that says so,
-    /// and above those how many such rows come before.
-    Present {
-        base: i64,
-        offsets: Vec<u32>,
-        ranks: Vec<u64>,
-    },
+    /// Until the cache has been asked.
+    place: Option<Place<'a>>,
+    cached: Option<Arc<CachedChunk>>,
 }
 
 /// Rows of a row group: those in `range`, or only the ones among them whose bit is set.
@@ -71,8 +56,8 @@ pub(crate) struct PageSource {
 }
 
 impl<'a> ChunkReader<'a> {
-    pub fn new(ty: Type, chunk: &'a Chunk, is_tested: bool) -> Self {
-        Self { ty, chunk, dictionary: None, decoded: None, is_tested }
+    pub fn new(ty: Type, chunk: &'a Chunk, is_tested: bool, place: Option<Place<'a>>) -> Self {
+        Self { ty, chunk, dictionary: None, decoded: None, is_tested, place, cached: None }
     }
 
     /// The result may have any form.
@@ -87,6 +72,7 @@ impl<'a> ChunkReader<'a> {
 
     /// If every row is a key into it. NULL is then an entry like any other.
     pub fn dictionary_of_all_rows(&mut self, source: &mut PageSource) -> Result<Option<ArrayRef>> {
+        self.ask_cache(source)?;
         let all_keys = self.chunk.pages.iter().all(|page| page.encoding == Encoding::Keys);
         all_keys.then(|| self.dictionary(source)).transpose()
     }
@@ -112,7 +98,8 @@ impl<'a> ChunkReader<'a> {
             let (ty, is_tested, is_whole) = (self.ty, self.is_tested, wanted.len() == page.rows as usize);
             let wants_few =
                 is_whole && picked.as_ref().is_some_and(|picked| picked.len() * RANKED_ONE_IN < wanted.len());
-            let (is_all, decoded) = (picked.is_none(), self.page(position, wants_few, source)?);
+            let purpose = if wants_few { Purpose::FewRows } else { Purpose::ManyRows };
+            let (is_all, decoded) = (picked.is_none(), self.page(position, purpose, source)?);
             is_slice = is_all && !is_whole && matches!(decoded, Decoded::Values(_));
             let mut rows = decoded.pick(ty, wanted.start - page_start..wanted.end - page_start, picked)?;
             if !is_tested && wanted.end == page_end {
@@ -134,30 +121,40 @@ impl<'a> ChunkReader<'a> {
         })
     }
 
-    fn page(&mut self, position: usize, wants_few: bool, source: &mut PageSource) -> Result<&Decoded> {
+    /// Which of these rows have a stored number among the `wanted`, if that can be told without making their values.
+    pub fn are_within(
+        &mut self,
+        rows: Range<usize>,
+        wanted: &RangeInclusive<i64>,
+        source: &mut PageSource,
+    ) -> Result<Option<BooleanBuffer>> {
+        self.ask_cache(source)?;
+        match self.chunk.pages.len() {
+            1 => Ok(self.page(0, Purpose::ManyRows, source)?.are_within(rows, wanted)),
+            _ => Ok(None),
+        }
+    }
+
+    /// The cache hears of a chunk once, and only if some of its rows are wanted.
+    fn ask_cache(&mut self, source: &mut PageSource) -> Result<()> {
+        let Some(place) = self.place.take() else { return Ok(()) };
+        let (ty, chunk) = (self.ty, self.chunk);
+        self.cached = place.read((ty, chunk), || {
+            let dictionary = chunk.dictionary.map(|_| self.dictionary(source)).transpose()?;
+            let pages = chunk.pages.iter().map(|page| Decoded::new(source.encoded(ty, page)?, chunk, Purpose::Cache));
+            Ok((dictionary, pages.collect::<Result<_>>()?))
+        })?;
+        self.dictionary = self.cached.as_ref().and_then(|cached| cached.dictionary.clone());
+        Ok(())
+    }
+
+    fn page(&mut self, position: usize, purpose: Purpose, source: &mut PageSource) -> Result<&Decoded> {
         if self.decoded.as_ref().is_none_or(|(decoded, _)| *decoded != position) {
-            let page = &self.chunk.pages[position];
-            let base = self.chunk.bounds.base().filter(|_| page.encoding == Encoding::Deltas);
-            let (bytes, nulls) = source.load(page)?;
-            let encoded = Encoded { ty: self.ty, encoding: page.encoding, bytes, rows: page.rows as usize, nulls };
-            let rows = match (page.encoding, self.chunk.dictionary, base) {
-                (Encoding::Keys, Some(dictionary), _) => {
-                    Decoded::Keys(encoded.spread_words(unpack_keys(bytes, encoded.values()), dictionary.rows).into())
-                }
-                (_, _, Some(base))
-                    if wants_few
-                        && encoded.values() > 0
-                        && let Some(nulls) = &encoded.nulls =>
-                {
-                    Decoded::Present { base, offsets: unpack_offsets(&mut &*bytes, base), ranks: ranks_of(nulls) }
-                }
-                (_, _, Some(base)) if !encoded.has_32_bits() => {
-                    let offsets = encoded.spread_words(unpack_offsets(&mut &*bytes, base), 0);
-                    Decoded::Offsets { base, offsets, nulls: encoded.nulls }
-                }
-                _ => Decoded::Values(encoded.decode()?),
-            };
-            self.decoded = Some((position, rows));
+            if let Some(cached) = &self.cached {
+                return Ok(&cached.pages[position]);
+            }
+            let encoded = source.encoded(self.ty, &self.chunk.pages[position])?;
+            self.decoded = Some((position, Decoded::new(encoded, self.chunk, purpose)?));
         }
         Ok(&self.decoded.as_ref().expect("it was just decoded").1)
     }
@@ -170,49 +167,6 @@ impl<'a> ChunkReader<'a> {
         let dictionary = decode_dictionary(self.ty, source.load(page)?.0, self.chunk.bounds.has_nulls)?;
         Ok(self.dictionary.insert(dictionary).clone())
     }
-}
-
-impl Decoded {
-    /// The rows in `range`, or only the `picked` ones, which count from its start.
-    fn pick(&self, ty: Type, range: Range<usize>, picked: Option<ScalarBuffer<u32>>) -> Result<ArrayRef> {
-        let (start, rows) = (range.start, range.len());
-        Ok(match (self, picked) {
-            (Self::Values(values), None) => values.slice(start, rows),
-            (Self::Values(values), Some(picked)) => take(&values.slice(start, rows), &UInt32Array::new(picked, None))?,
-            (Self::Keys(keys), None) => Arc::new(UInt32Array::new(keys.slice(start, rows), None)),
-            (Self::Keys(keys), Some(picked)) => Arc::new(UInt32Array::from(vectors::gather(&keys[range], &picked))),
-            (Self::Offsets { base, offsets, nulls }, None) => {
-                let nulls = nulls.as_ref().map(|nulls| nulls.slice(start, rows));
-                widen(ty, *base, &offsets[range], nulls)
-            }
-            (Self::Offsets { base, offsets, nulls }, Some(picked)) => {
-                let pick = |nulls: &NullBuffer| model::take_bits(&nulls.inner().slice(start, rows), &picked).into();
-                widen(ty, *base, &vectors::gather(&offsets[range], &picked), nulls.as_ref().map(pick))
-            }
-            (Self::Present { base, offsets, ranks }, picked) => {
-                let picked = picked.unwrap_or_else(|| (0..rows as u32).collect());
-                let (ranks, offsets, start) = (Clamped::new(ranks), Clamped::new(offsets), start as u32);
-                let words = vectors::map(&picked, move |row| ranks.at((start + row) / 32));
-                let bit = move |row: u32| 1_u32 << ((start + row) % 32);
-                let valid = vectors::bits_where(&picked, &words, move |row, word| word as u32 & bit(row) != 0);
-                let (values, _) = vectors::zip_noting(&picked, &words, move |row, word| {
-                    (offsets.at((word >> 32) as u32 + (word as u32 & (bit(row) - 1)).count_ones()), 0)
-                });
-                widen(ty, *base, &values, Some(BooleanBuffer::new(valid.into(), 0, picked.len()).into()))
-            }
-        })
-    }
-}
-
-fn ranks_of(nulls: &NullBuffer) -> Vec<u64> {
-    let (mut ranks, mut before) = (Vec::with_capacity(nulls.len() / 32 + 2), 0);
-    for word in nulls.inner().bit_chunks().iter_padded() {
-        for half in [word as u32, (word >> 32) as u32] {
-            ranks.push(before << 32 | u64::from(half));
-            before += u64::from(half.count_ones());
-        }
-    }
-    ranks
 }
 
 impl Selection {
@@ -246,6 +200,11 @@ impl Selection {
 }
 
 impl PageSource {
+    fn encoded(&mut self, ty: Type, page: &Page) -> Result<Encoded<'_>> {
+        let (bytes, nulls) = self.load(page)?;
+        Ok(Encoded { ty, encoding: page.encoding, bytes, rows: page.rows as usize, nulls })
+    }
+
     /// The page's values, checked and uncompressed, and which of its rows are NULL.
     fn load(&mut self, page: &Page) -> Result<(&[u8], Option<NullBuffer>)> {
         thread_local!(static DECOMPRESSOR: RefCell<zstd::bulk::Decompressor<'static>> = RefCell::default());

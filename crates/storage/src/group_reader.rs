@@ -1,7 +1,7 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, new_null_array},
+    array::{ArrayRef, Int64Array, RecordBatch, new_null_array},
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
@@ -10,6 +10,7 @@ use model::{BATCH_BYTES, Error, Result, Type, form};
 use crate::{
     ScanRequest, SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
+    column_cache::Place,
     index::{Bounds, Chunk, Group},
     prune::Holds,
     request::{Check, Condition},
@@ -32,7 +33,12 @@ pub(crate) struct GroupReader<'a> {
 
 impl<'a> GroupReader<'a> {
     /// None if the group's bounds rule out all of its rows.
-    pub fn new(request: &'a ScanRequest, group: &'a Group, file: &'a SegmentFile) -> Result<Option<Self>> {
+    pub fn new(
+        request: &'a ScanRequest,
+        group: &'a Group,
+        file: &'a SegmentFile,
+        place: Option<Place<'a>>,
+    ) -> Result<Option<Self>> {
         // Whoever rewrote such a segment would lose a column.
         if file.own_columns(group.chunks.len()) > file.table_columns {
             return Err(Error::internal("a segment has more columns than its table"));
@@ -55,7 +61,8 @@ impl<'a> GroupReader<'a> {
         open[..cheap].sort_by_cached_key(|(condition, _)| condition.selectivity.kept_permille());
         let reader = |(column, &(position, ty)): (usize, &(usize, Type))| {
             let is_tested = open.iter().any(|(condition, _)| condition.inputs.contains(&column));
-            chunk(file, group, position).map(|chunk| ChunkReader::new(ty, chunk, is_tested))
+            let at = stored_at(file, group, position)?;
+            Some(ChunkReader::new(ty, &group.chunks[at], is_tested, place.map(|place| place.of_chunk(at))))
         };
         Ok(Some(Self { request, group, file, chunks: request.columns.iter().enumerate().map(reader).collect(), open }))
     }
@@ -111,7 +118,7 @@ impl<'a> GroupReader<'a> {
     fn narrow(&mut self, at: usize, selection: &Selection, source: &mut PageSource) -> Result<BooleanBuffer> {
         let condition = self.open[at].0;
         let all = Selection::new(selection.range.clone(), None);
-        let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map_or(passed.clone(), |mask| mask & &passed);
+        let on_all_rows = |passed: BooleanBuffer| selection.mask.as_ref().map(|mask| mask & &passed).unwrap_or(passed);
 
         if let (Check::Ids(filter), model::SegmentKind::Loaded) = (&condition.check, self.file.kind) {
             let position = self.group.first_row + selection.range.start as u64;
@@ -132,6 +139,12 @@ impl<'a> GroupReader<'a> {
         }
 
         let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
+        if let (Some(wanted), &[input], false) = (&condition.stored_range, &condition.inputs[..], only_selected)
+            && let Some(chunk) = &mut self.chunks[input]
+            && let Some(passed) = chunk.are_within(all.range.clone(), wanted, source)?
+        {
+            return Ok(on_all_rows(passed));
+        }
         let rows = if only_selected { selection } else { &all };
         let batch = self.batch(&condition.inputs, &condition.schema, rows, source)?;
         let passed = match &condition.check {
@@ -145,7 +158,7 @@ impl<'a> GroupReader<'a> {
         };
         Ok(match rows.picked() {
             None => on_all_rows(passed),
-            Some(picked) => mask_of(all.rows, passed.set_indices().map(|at| picked[at])),
+            Some(picked) => mask_of(all.rows, vectors::gather(picked, &form::positions(&passed)).into_iter()),
         })
     }
 
@@ -182,14 +195,20 @@ impl<'a> GroupReader<'a> {
 }
 
 pub(crate) fn mask_of(rows: usize, set: impl Iterator<Item = u32>) -> BooleanBuffer {
-    let mut mask = BooleanBufferBuilder::new(rows);
-    mask.append_n(rows, false);
-    set.for_each(|row| mask.set_bit(row as usize, true));
-    mask.finish()
+    let mut words = vec![0_u64; rows.div_ceil(64)];
+    set.for_each(|row| words[row as usize / 64] |= 1 << (row % 64));
+    BooleanBuffer::new(words.into(), 0, rows)
 }
 
 /// Where the group stores the column at this position in the table, or the part of the id that comes after them.
 pub(crate) fn chunk<'a>(file: &SegmentFile, group: &'a Group, position: usize) -> Option<&'a Chunk> {
-    let (own, ids) = group.chunks.split_at(file.own_columns(group.chunks.len()));
-    position.checked_sub(file.table_columns).map_or(own.get(position), |part| ids.get(part))
+    stored_at(file, group, position).map(|at| &group.chunks[at])
+}
+
+fn stored_at(file: &SegmentFile, group: &Group, position: usize) -> Option<usize> {
+    let own = file.own_columns(group.chunks.len());
+    match position.checked_sub(file.table_columns) {
+        None => Some(position).filter(|&at| at < own),
+        Some(part) => Some(own + part).filter(|&at| at < group.chunks.len()),
+    }
 }

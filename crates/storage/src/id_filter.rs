@@ -140,6 +140,7 @@ impl ScanRequest {
             })
         };
         let condition = Condition {
+            stored_range: None,
             check: Check::Ids(filter),
             selectivity: Default::default(),
             test: Test::Constant(Holds::Perhaps),

@@ -142,14 +142,18 @@ impl Bounds {
 
     /// The least value as a page stores it, if the values are integers that all lie less than 2^32 above it.
     pub fn base(&self) -> Option<i64> {
+        self.stored_range().filter(|&(min, max)| max.abs_diff(min) <= u32::MAX.into()).map(|(min, _)| min)
+    }
+
+    /// The least and the greatest value as a page stores them, if those are integers.
+    pub fn stored_range(&self) -> Option<(i64, i64)> {
         let stored = |value: &Value| match *value {
             Value::Int(number) => Some(number),
             Value::Numeric(digits) => digits.try_into().ok(),
             _ => None,
         };
         let range = self.range.as_ref()?;
-        let (min, max) = (stored(&range.min)?, stored(&range.max)?);
-        (max.abs_diff(min) <= u32::MAX.into()).then_some(min)
+        stored(&range.min).zip(stored(&range.max))
     }
 
     pub fn widen(&mut self, other: Self) {

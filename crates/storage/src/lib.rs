@@ -7,6 +7,8 @@
 
 mod chunk_reader;
 mod chunk_writer;
+mod column_cache;
+mod decoded;
 mod deletions;
 mod disk;
 mod foreign;

@@ -242,9 +242,9 @@ fn array<T: ArrowPrimitiveType>(ty: Type, values: Vec<T::Native>, nulls: Option<
 }
 
 /// The integers, dates, timestamps or short decimals that lie these offsets above `base`.
-pub(crate) fn widen(ty: Type, base: i64, offsets: &[u32], nulls: Option<NullBuffer>) -> ArrayRef {
-    let narrow = move |offset: u32| (base as u32).wrapping_add(offset) as i32;
-    let wide = || vectors::map(offsets, move |offset| base + i64::from(offset));
+pub(crate) fn widen<W: Copy + Into<u32>>(ty: Type, base: i64, offsets: &[W], nulls: Option<NullBuffer>) -> ArrayRef {
+    let narrow = move |offset: W| (base as u32).wrapping_add(offset.into()) as i32;
+    let wide = || vectors::map(offsets, move |offset| base + i64::from(offset.into()));
     match ty.physical() {
         Physical::Int16 => array::<Int16Type>(ty, vectors::map(offsets, move |offset| narrow(offset) as i16), nulls),
         Physical::Int32 => array::<Int32Type>(ty, vectors::map(offsets, narrow), nulls),

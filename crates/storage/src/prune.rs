@@ -1,4 +1,4 @@
-use std::borrow::Cow;
+use std::{borrow::Cow, ops::RangeInclusive};
 
 use arrow::array::{Array, ArrayRef};
 use model::{Column, Comparison, Expr, Function, Physical, Type, Value, long_numeric};
@@ -84,6 +84,26 @@ impl Test {
                 Self::In(operand(first)?, values)
             }
             _ => return None,
+        })
+    }
+
+    /// The stored integers that pass, if it compares a column of such with a constant and they are one range.
+    pub fn stored_range(&self) -> Option<RangeInclusive<i64>> {
+        let Self::Compare(Operand { factor, long_from_scale: None, .. }, comparison, value) = self else { return None };
+        let number = match *value {
+            Value::Int(number) if *factor == 1 => number.into(),
+            Value::Numeric(digits) => digits,
+            _ => return None,
+        };
+        let at_most = i64::try_from(number.div_euclid(*factor)).ok()?;
+        let at_least = at_most.checked_add((number.rem_euclid(*factor) > 0).into())?;
+        Some(match comparison {
+            Comparison::Equal => at_least..=at_most,
+            Comparison::Less => i64::MIN..=at_least.checked_sub(1)?,
+            Comparison::LessOrEqual => i64::MIN..=at_most,
+            Comparison::Greater => at_most.checked_add(1)?..=i64::MAX,
+            Comparison::GreaterOrEqual => at_least..=i64::MAX,
+            Comparison::NotEqual | Comparison::NotDistinct => return None,
         })
     }
 

@@ -1,6 +1,9 @@
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer, datatypes::SchemaRef};
@@ -49,6 +52,8 @@ pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>
 pub(crate) struct Condition {
     pub check: Check,
     pub test: Test,
+    /// If it says just that the number which is stored for its one input lies in this range.
+    pub stored_range: Option<RangeInclusive<i64>>,
     pub inputs: Vec<usize>,
     pub schema: SchemaRef,
     /// It must run once for each row that the conditions before it kept, and for no other value.
@@ -104,9 +109,10 @@ impl ScanRequest {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
             columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
         };
-        let condition = |check, test, columns: &[Column], guarded| {
+        let condition = |check, test: Test, columns: &[Column], guarded| {
             Result::<_>::Ok(Condition {
                 check,
+                stored_range: test.stored_range(),
                 test,
                 inputs: indexes(columns)?,
                 schema: schema_of(columns.iter().map(|column| column.ty)),
@@ -164,6 +170,7 @@ impl ScanRequest {
             let condition = Condition {
                 check: Check::RuntimeFilter(keys.filter(values), Backoff { is_never: true, ..Backoff::default() }),
                 test: Test::among(position, ty, values),
+                stored_range: None,
                 inputs: vec![column],
                 schema: schema_of([ty]),
                 guarded: false,

@@ -6,6 +6,7 @@ mod pick;
 mod within;
 
 use std::{
+    ops::Range,
     path::PathBuf,
     sync::{
         Arc,
@@ -27,6 +28,7 @@ pub use self::{forget::PathDigest, listing::Listing};
 use crate::{
     Fingerprint, ScanRequest,
     chunk_reader::PageSource,
+    column_cache::ColumnCache,
     group_reader::GroupReader,
     index::{Bounds, Extent, Group, Index, Summary},
     key_index::KeyIndex,
@@ -45,6 +47,11 @@ const LEAST_GROUP_COST_ROWS: usize = 1024;
 /// Workers take turns at row groups that need more than this part of the pool. Only very wide tables have such groups.
 const LARGE_GROUP_ONE_IN: usize = 4;
 
+/// A worker takes several row groups at once, or each of many workers would open every file. It takes fewer toward the end,
+/// so that all finish together.
+const MOST_CLAIMED_GROUPS: usize = 16;
+const CLAIMS_PER_WORKER: usize = 3;
+
 /// The parts of the pool that indexes of keys and decoded pages may take, while no statement wants them.
 const KEY_INDEXES_ONE_IN: usize = 8;
 const PAGES_ONE_IN: usize = 4;
@@ -61,6 +68,7 @@ pub struct Scanner {
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
     /// Decoded, by their offsets in the file.
     pages: Arc<HotCache<(Fingerprint, u64), ArrayRef>>,
+    columns: Arc<ColumnCache>,
     packs: Arc<Packs>,
 }
 
@@ -112,6 +120,7 @@ struct Work {
     /// Whether it reads the deleted rows instead of the live ones.
     deleted: bool,
     groups: Arc<Groups>,
+    workers: usize,
     repair: Repair,
     /// It is held while a worker waits for its consumer, so no consumer may wait for another worker's rows first.
     large_group: tokio::sync::Mutex<()>,
@@ -145,7 +154,7 @@ struct Source {
     /// All workers must agree on whether it is scanned, or its rows are looked up. The one with its first group takes them.
     found: ahead::Lookup,
     /// The numbers that its row groups have among those of all sources.
-    groups: std::ops::Range<usize>,
+    groups: Range<usize>,
 }
 
 impl Scanner {
@@ -157,6 +166,7 @@ impl Scanner {
             key_hashes: Arc::new(Cache::new(cache_bytes, account)),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
+            columns: ColumnCache::new(account.governor()),
             packs: Arc::default(),
         }
     }
@@ -189,7 +199,7 @@ impl Scanner {
         account: &Account,
         repair: Repair,
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
-        let work = Arc::new(Work { live, ..self.work(listings, request, repair)? });
+        let work = Arc::new(Work { live, workers, ..self.work(listings, request, repair)? });
         let streams =
             (0..workers.min(work.rows as usize / BATCH_ROWS).max(1)).map(|_| worker(work.clone(), account.clone()));
         Ok((streams.collect(), work.groups.clone()))
@@ -254,6 +264,7 @@ impl Scanner {
             live: None,
             deleted: false,
             groups,
+            workers: 1,
             repair,
             large_group: Default::default(),
         })
@@ -261,8 +272,16 @@ impl Scanner {
 }
 
 impl Work {
-    fn take_group(&self) -> Option<(&Source, usize)> {
-        let group = self.groups.next.fetch_add(1, Relaxed);
+    /// `claimed` has the groups that this worker has taken ahead.
+    fn take_group(&self, claimed: &mut Range<usize>) -> Option<(&Source, usize)> {
+        if claimed.start == claimed.end {
+            let left = self.groups.all.saturating_sub(self.groups.next.load(Relaxed));
+            let count = if self.workers > 1 { left / (CLAIMS_PER_WORKER * self.workers) } else { 1 };
+            let count = count.clamp(1, MOST_CLAIMED_GROUPS);
+            let first = self.groups.next.fetch_add(count, Relaxed);
+            *claimed = first..first + count;
+        }
+        let group = claimed.next()?;
         let source = self.sources.get(self.sources.partition_point(|source| source.groups.end <= group))?;
         Some((source, group - source.groups.start))
     }
@@ -370,10 +389,10 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
         let (mut reservation, descriptor) = (account.reservation(), account.descriptor()?);
         let mut output = Coalescer::default();
         let mut current: Option<(usize, (PageSource, Arc<Index>))> = None;
-        let (mut wanted, mut unyielded_rows) = (None, 0);
+        let (mut wanted, mut cached, mut claimed, mut unyielded_rows) = (None, None, 0..0, 0);
         let mut picked = Picked::default();
         loop {
-            let next = work.take_group();
+            let next = work.take_group(&mut claimed);
             let mut is_picked = false;
             if let Some((source, group)) = next {
                 is_picked = work.pick(source, group, &mut picked, &account).await?;
@@ -398,12 +417,15 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
                 None => {
                     let opened = work.open_or_repair(source).await?;
                     wanted = work.wanted(source, &account).await?;
+                    let cache = work.request.may_look_up.then_some(&work.scanner.columns);
+                    cached = cache.and_then(|cache| cache.segment(source.file.fingerprint, &opened.1));
                     opened
                 }
             };
             let (_, (pages, index)) = current.insert((source.position, opened));
+            let place = cached.as_deref().map(|cached| work.scanner.columns.place(cached, group));
             let group = &index.groups[group];
-            let Some(mut reader) = GroupReader::new(&work.request, group, &source.file)? else { continue };
+            let Some(mut reader) = GroupReader::new(&work.request, group, &source.file, place)? else { continue };
             let wanted = wanted.as_deref();
             let (group_bytes, other_bytes) = (reader.memory_bytes(), output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
             let mut turn = None;
@@ -436,7 +458,7 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
                 memory::yield_if_due().await;
             }
         }
-        drop((current, descriptor));
+        drop((current, cached, descriptor));
         if let Some(batch) = output.take()? {
             yield batch;
         }

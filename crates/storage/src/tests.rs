@@ -52,6 +52,8 @@ struct Stored {
     summary: Bytes,
     repairs: Arc<AtomicUsize>,
     runtime_filters: Vec<(Vec<Column>, RuntimeFilter)>,
+    /// It lasts from one scan to the next, and has a governor of its own.
+    caching: (Scanner, Arc<Governor>),
 }
 
 impl Stored {
@@ -84,7 +86,9 @@ impl Stored {
         assert_eq!(crate::open_file(&path).and_then(|it| it.fingerprint()), Ok(fingerprint));
         let governor = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
         let sound = fs::read(&path).unwrap().into();
+        let lender = Governor::new(64 << 20, dir.path().join("spill")).unwrap();
         Self {
+            caching: (Scanner::new(1 << 20, &lender.account()), lender),
             _dir: dir,
             governor,
             types: types.into(),
@@ -123,6 +127,17 @@ impl Stored {
     }
 
     async fn scan(&self, filter: Expr, positions: &[usize], workers: usize) -> Result<Vec<RecordBatch>> {
+        self.scan_by(None, filter, positions, workers).await
+    }
+
+    /// With a scanner, it reads as a statement does, through that one's caches.
+    async fn scan_by(
+        &self,
+        scanner: Option<&Scanner>,
+        filter: Expr,
+        positions: &[usize],
+        workers: usize,
+    ) -> Result<Vec<RecordBatch>> {
         let delivered: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
         let read = positions.iter().copied().chain(filter.columns().into_iter().map(|column| column.id.0 as usize));
         let columns: Vec<_> = read.map(|position| (position, self.column(position))).collect();
@@ -134,7 +149,9 @@ impl Stored {
             futures::future::ready(fs::write(&path, &sound).map_err(Error::from)).boxed()
         };
         let account = self.governor.account();
-        let streams = Scanner::new(1 << 20, &account).scan(vec![file], request, workers, &account, Arc::new(repair))?.0;
+        let request = if scanner.is_some() { request.looking_up(&[]) } else { request };
+        let scanner = scanner.cloned().unwrap_or_else(|| Scanner::new(1 << 20, &account));
+        let streams = scanner.scan(vec![file], request, workers, &account, Arc::new(repair))?.0;
         Ok(try_join_all(streams.into_iter().map(|stream| stream.try_collect::<Vec<_>>())).await?.concat())
     }
 
@@ -143,9 +160,11 @@ impl Stored {
         let positions = Vec::from_iter(0..self.types.len());
         let columns: Vec<_> = positions.iter().map(|&position| self.column(position)).collect();
         let kept = Compiled::new(&filter, &columns).unwrap().select(&self.rows).unwrap();
-        let batches = self.scan(filter.clone(), &positions, 1).await.unwrap();
-        let found = concat_batches(self.rows.schema_ref(), &batches).unwrap();
-        assert!(found == filter_record_batch(&self.rows, &kept).unwrap(), "{filter:?}");
+        for scanner in [None, Some(&self.caching.0)] {
+            let batches = self.scan_by(scanner, filter.clone(), &positions, 1).await.unwrap();
+            let found = concat_batches(self.rows.schema_ref(), &batches).unwrap();
+            assert!(found == filter_record_batch(&self.rows, &kept).unwrap(), "{filter:?}");
+        }
     }
 
     /// Damages every page but those of one row group.
@@ -222,6 +241,44 @@ async fn every_type_comes_back_as_written_and_the_parquet_library_reads_the_same
         for at in (0..TYPES.len()).filter(|&at| TYPES[at] != Type::Interval) {
             let theirs = arrow::compute::cast(theirs.column(at), &TYPES[at].arrow()).unwrap();
             assert!(&theirs == stored.rows.column(at), "{}", TYPES[at]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn columns_that_were_read_twice_need_no_file_until_they_age_or_a_statement_wants_their_memory() {
+    let stored = Stored::new(&TYPES, VARIED_ROWS, |at, row| varied(TYPES[at], row)).await;
+    let ((scanner, lender), positions) = (&stored.caching, Vec::from_iter(0..TYPES.len()));
+    let needs_file = async || {
+        stored.damage_all_groups_but(usize::MAX);
+        let batches = stored.scan_by(Some(scanner), Expr::TRUE, &positions, 1).await.unwrap();
+        assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
+        stored.repairs.swap(0, Relaxed) > 0
+    };
+    let age = || (0..2).for_each(|_| scanner.forget_unused_pages());
+    let take_pool = || lender.account().reservation().try_grow(lender.pool_bytes() - lender.used_bytes());
+    for empty in [&age as &dyn Fn(), &|| assert!(take_pool())] {
+        assert_eq!([needs_file().await, needs_file().await, needs_file().await], [true, true, false]);
+        empty();
+        assert_eq!(lender.lent_bytes(), 0);
+    }
+}
+
+#[tokio::test]
+async fn a_comparison_on_stored_offsets_agrees_with_one_on_values_at_the_edges_of_each_width() {
+    for (ty, span) in
+        [Type::Integer, Type::BigInt].into_iter().flat_map(|ty| [255, 256, 65_535, 65_536].map(|it| (ty, it)))
+    {
+        let value = |_, row| if row % 9 == 4 { Value::Null } else { Value::Int(row as i64 * span / 2999 - 100) };
+        let (stored, wide) = (Stored::new(&[ty], 3000, value).await, Type::numeric(30, 1));
+        let cast = Expr::call(Function::Cast, [stored.column(0).into()], wide);
+        for edge in [-101, -100, -99, 0, span - 101, span - 100, span - 99] {
+            for comparison in [Equal, Less, LessOrEqual, Greater, GreaterOrEqual] {
+                stored.check(stored.compare(0, comparison, Value::Int(edge))).await;
+                for tenths in [0, 5].map(|tenths| Value::Numeric(i128::from(edge) * 10 + tenths)) {
+                    stored.check(cast.clone().compare(comparison, Expr::Literal(tenths, wide))).await;
+                }
+            }
         }
     }
 }

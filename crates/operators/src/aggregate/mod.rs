@@ -38,7 +38,7 @@ pub use self::{
     table::{MOST_GROUPS, MOVING_BYTES_PER_GROUP, SCRATCH_BYTES_PER_ROW},
 };
 use crate::{
-    batch::{Projection, even_out, new_batch, position, positions},
+    batch::{Projection, even_out, new_batch, part, position, positions},
     cells::is_integer,
     limits::{Limits, is_ample},
     partitions::{Level, MOST_LEVELS, Partitions},
@@ -227,7 +227,7 @@ impl Task {
                 }
                 let step_rows = table.step_rows();
                 for start in (0..batch.num_rows()).step_by(step_rows) {
-                    let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
+                    let rows = part(&batch, start, step_rows.min(batch.num_rows() - start));
                     let full = self.has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };

@@ -19,8 +19,9 @@ use super::{
     table::Table,
 };
 use crate::{
-    batch::{Widths, canonical_columns, fitting_rows, new_batch},
+    batch::{Widths, canonical_arrays, canonical_columns, fitting_rows, new_batch},
     buckets::{NONE, has_none},
+    cells::nulls_of,
     limits::Limits,
 };
 
@@ -29,6 +30,9 @@ const SCRATCH_BYTES_PER_ROW: usize = 40;
 
 /// So many chains are walked side by side, which needs no branch at their ends. Fewer are walked one after another.
 const LEAST_CURSORS_IN_STEP: usize = 16;
+
+/// A dictionary with more entries is flattened before its keys are looked up.
+const LEAST_ROWS_PER_ENTRY: usize = 2;
 
 /// So few texts are copied, since codes would keep all the others alive.
 const COPIED_BELOW_ONE_IN: usize = 4;
@@ -70,7 +74,7 @@ impl<'a> Probe<'a> {
         batch: RecordBatch,
         selective: &mut bool,
     ) -> Self {
-        let found = table.find(&canonical_columns(&batch, &shape.probe.keys), batch.num_rows(), selective);
+        let found = find(table, shape, &batch, selective);
         let keys_decide = shape.residual.is_none();
         let mut matched = vec![false; if shape.probe.role.tracks_matches() { batch.num_rows() } else { 0 }];
         if keys_decide && shape.probe.role.tracks_matches() {
@@ -280,6 +284,7 @@ impl<'a> Probe<'a> {
         };
         let array = |source: &Source| -> Result<ArrayRef> {
             Ok(match *source {
+                Source::Probe(at) if in_one_piece && rows == self.batch.num_rows() => self.batch.column(at).clone(),
                 Source::Probe(at) if in_one_piece => self.batch.column(at).slice(first as usize, rows),
                 Source::Probe(at) if self.is_selected(at, rows) => {
                     form::dictionary(probe_rows.clone(), self.batch.column(at).clone())
@@ -296,6 +301,27 @@ impl<'a> Probe<'a> {
     }
 }
 
+/// As `Table::find`. If the key is a dictionary with few entries, each of those is looked up once.
+fn find(table: &Table, shape: &Shape, batch: &RecordBatch, selective: &mut bool) -> Pairs {
+    let rows = batch.num_rows();
+    if let &[key] = &shape.probe.keys[..]
+        && let Some((codes, entries)) = form::as_dictionary(batch.column(key))
+        && (1..=rows / LEAST_ROWS_PER_ENTRY).contains(&entries.len())
+        && (codes.null_count() == 0 || !shape.nulls_match[0])
+    {
+        let (found, mut firsts) =
+            (table.find(&canonical_arrays([entries]), entries.len(), selective), vec![NONE; entries.len()]);
+        found.probe.iter().zip(found.build).for_each(|(&entry, first)| firsts[entry as usize] = first);
+        let mut pairs = Pairs { probe: (0..rows as u32).collect(), build: vectors::gather(&firsts, codes.values()) };
+        for row in nulls_of(codes).map(|nulls| form::positions(&!nulls.inner())).unwrap_or_default() {
+            pairs.build[row as usize] = NONE;
+        }
+        pairs.drop_unmatched_of(rows);
+        return pairs;
+    }
+    table.find(&canonical_columns(batch, &shape.probe.keys), rows, selective)
+}
+
 /// The rows of the batch that have a match, if that is all that the join delivers and their keys decide it.
 pub fn semi_join(
     table: &Table,
@@ -306,7 +332,7 @@ pub fn semi_join(
     if shape.probe.role != Role::Matched || shape.residual.is_some() {
         return Ok(None);
     }
-    let found = table.find(&canonical_columns(batch, &shape.probe.keys), batch.num_rows(), selective);
+    let found = find(table, shape, batch, selective);
     let rows = UInt32Array::from(found.probe);
     let array = |source: &Source| match *source {
         Source::Probe(at) if rows.len() == batch.num_rows() => Ok(batch.column(at).clone()),

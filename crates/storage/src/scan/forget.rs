@@ -19,9 +19,10 @@ impl PathDigest {
 }
 
 impl Scanner {
-    /// Drops those that no lookup has read since the last call. Given time, rare keys would bring in every page of a table.
+    /// Drops those that no lookup or scan has read since the last call. Given time, rare keys would bring in every page of a table.
     pub fn forget_unused_pages(&self) {
         self.pages.age();
+        self.columns.age();
     }
 
     /// It goes through all that is cached, so call it for many files at once.
@@ -34,6 +35,7 @@ impl Scanner {
             self.live.forget(|all, _| all.iter().any(|(file, _)| files.contains(file)));
             self.key_indexes.forget(|(file, _)| files.contains(file));
             self.pages.forget(|(file, _)| files.contains(file));
+            self.columns.forget(&files);
         }
     }
 }

@@ -209,7 +209,7 @@ impl PageOf<'_> {
         let read = || {
             let file = open.take().filter(|(position, _)| *position == source.position);
             let file = file.map_or_else(|| work.open(source).map(|(file, _)| (source.position, file)), Ok)?;
-            ChunkReader::new(ty, chunk, false).read(&Selection::new(range, mask), &mut open.insert(file).1)
+            ChunkReader::new(ty, chunk, false, None).read(&Selection::new(range, mask), &mut open.insert(file).1)
         };
         let read = flatten(&read().map_err(|error| Setback::Failed(error, Some(source.position)))?);
         if !keeps {
