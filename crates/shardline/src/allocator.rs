@@ -9,6 +9,7 @@ use std::{
     cell::Cell,
     ffi::CStr,
     ptr::null_mut,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -20,6 +21,9 @@ use tikv_jemallocator::Jemalloc;
 /// Blocks of this size come from one arena, whichever thread asks. The next table then finds the pages of the last, which
 /// it would seldom do among one arena for each worker (journal 2842).
 const LARGE_BYTES: usize = 1 << 20;
+
+/// It is the first arena, unless the node is large enough to make one for them.
+pub static LARGE_ARENA: AtomicU32 = AtomicU32::new(0);
 
 /// Charges every allocation to the statement that is running on the thread.
 struct Charging;
@@ -71,11 +75,12 @@ unsafe impl GlobalAlloc for Charging {
 
 #[inline]
 fn large_flags(bytes: usize, align_bytes: usize) -> Option<i32> {
-    (bytes >= LARGE_BYTES).then(|| MALLOCX_ARENA(0) | MALLOCX_ALIGN(align_bytes) | MALLOCX_TCACHE_NONE)
+    (bytes >= LARGE_BYTES)
+        .then(|| MALLOCX_ARENA(LARGE_ARENA.load(Relaxed) as usize) | MALLOCX_ALIGN(align_bytes) | MALLOCX_TCACHE_NONE)
 }
 
 #[inline]
-#[expect(unsafe_code, reason = "the size is not zero, and the first arena always exists")]
+#[expect(unsafe_code, reason = "the size is not zero, and the arena exists")]
 fn large_block(layout: Layout, more_flags: i32) -> Option<*mut u8> {
     let flags = large_flags(layout.size(), layout.align())?;
     Some(unsafe { tikv_jemalloc_sys::mallocx(layout.size(), flags | more_flags).cast() })

@@ -8,6 +8,8 @@ use std::{
 
 use tikv_jemalloc_sys::{MALLOCX_ALIGN, MALLOCX_ARENA, MALLOCX_TCACHE_NONE, dallocx, mallctl, mallocx};
 
+use crate::allocator::LARGE_ARENA;
+
 pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// Each arena keeps free pages of its own. A smaller node cannot spare those, and all its threads share two arenas.
@@ -15,7 +17,7 @@ const LEAST_BUDGET_BYTES: usize = 1 << 30;
 const BUDGET_BYTES_PER_ARENA: usize = 128 << 20;
 
 /// A huge page is resident whole, though the allocator may believe most of it to be given back. No purge reaches that
-/// rest, so only this part of the budget is ever in huge pages.
+/// rest, so only this part of the budget is ever in huge pages. Half of it is for the arena of large blocks.
 const HUGE_DIVISOR: usize = 16;
 
 /// Enough for a worker's batches and its smaller hash tables.
@@ -28,7 +30,11 @@ impl Arenas {
     pub fn new(threads: usize, budget_bytes: usize) -> Self {
         let count =
             if budget_bytes < LEAST_BUDGET_BYTES { 0 } else { threads.min(budget_bytes / BUDGET_BYTES_PER_ARENA) };
-        let huge_bytes = |_| (budget_bytes / HUGE_DIVISOR / count).min(MOST_HUGE_BYTES_PER_ARENA);
+        let half_bytes = budget_bytes / HUGE_DIVISOR / 2;
+        if let Some(arena) = (count > 0).then(|| create(half_bytes)).flatten() {
+            LARGE_ARENA.store(arena, Relaxed);
+        }
+        let huge_bytes = |_| (half_bytes / count).min(MOST_HUGE_BYTES_PER_ARENA);
         Self((0..count).map(huge_bytes).filter_map(create).collect())
     }
 

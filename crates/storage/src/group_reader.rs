@@ -20,6 +20,9 @@ use crate::{
 /// comparison on every row does.
 const SPARSE_ONE_IN: usize = 8;
 
+/// The same for a comparison that needs only the offsets of the values, which are narrower and need no batch.
+const SPARSE_FOR_OFFSETS_ONE_IN: usize = 64;
+
 /// Reads one row group: the filter's conditions one by one, and then the delivered columns of the rows that are left.
 pub(crate) struct GroupReader<'a> {
     request: &'a ScanRequest,
@@ -139,7 +142,8 @@ impl<'a> GroupReader<'a> {
         }
 
         let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
-        if let (Some(wanted), &[input], false) = (&condition.stored_range, &condition.inputs[..], only_selected)
+        if let (Some(wanted), &[input], false) = (&condition.stored_range, &condition.inputs[..], condition.guarded)
+            && selection.rows * SPARSE_FOR_OFFSETS_ONE_IN >= all.rows
             && let Some(chunk) = &mut self.chunks[input]
             && let Some(passed) = chunk.are_within(all.range.clone(), wanted, source)?
         {

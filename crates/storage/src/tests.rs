@@ -258,7 +258,9 @@ async fn columns_that_were_read_twice_need_no_file_until_they_age_or_a_statement
     let age = || (0..2).for_each(|_| scanner.forget_unused_pages());
     let take_pool = || lender.account().reservation().try_grow(lender.pool_bytes() - lender.used_bytes());
     for empty in [&age as &dyn Fn(), &|| assert!(take_pool())] {
-        assert_eq!([needs_file().await, needs_file().await, needs_file().await], [true, true, false]);
+        assert!(needs_file().await);
+        stored.scan_by(Some(scanner), Expr::TRUE, &positions, 1).await.unwrap();
+        assert!(!needs_file().await);
         empty();
         assert_eq!(lender.lent_bytes(), 0);
     }

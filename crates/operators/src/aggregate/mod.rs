@@ -10,6 +10,7 @@ mod key_ranges;
 mod keys;
 mod narrow_sums;
 mod packed_extremes;
+mod runs;
 mod string_agg;
 mod table;
 
@@ -124,6 +125,10 @@ impl Spec {
         Self { keys, calls: Vec::new() }
     }
 
+    fn has_integer_keys(&self) -> bool {
+        self.keys.iter().all(|&(_, ty)| is_integer(ty))
+    }
+
     fn states_schema(&self) -> SchemaRef {
         schema_of(self.keys.iter().map(|&(_, ty)| ty).chain(self.calls.iter().map(|call| call.ty)))
     }
@@ -166,7 +171,7 @@ impl Task {
     fn new(spec: Spec, partial: bool, limits: &Limits, level: Level, sharers: usize) -> Self {
         let partitions = Partitions::new(spec.states_schema(), level, limits);
         let [spills, final_groups, next_to_merge] = Default::default();
-        let may_use_ranges = level.depth == 0 && sharers > 1 && spec.keys.iter().all(|&(_, ty)| is_integer(ty));
+        let may_use_ranges = level.depth == 0 && sharers > 1 && spec.has_integer_keys();
         let bounds = Mutex::new(may_use_ranges.then(|| vec![None; spec.keys.len()]));
         Self {
             spec,
@@ -216,7 +221,7 @@ impl Task {
                     let step_rows = (2 * limits.batch_bytes / table.group_bytes()).max(1);
                     for start in (0..batch.num_rows()).step_by(step_rows) {
                         let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                        if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &rows)?)? {
+                        if let Some(states) = self.set_aside(table::states_of_runs(spec, &rows)?)? {
                             yield states;
                         }
                     }
@@ -298,13 +303,13 @@ impl Task {
         self.partial && table.is_futile() && (table.groups() >= TRIAL_GROUPS || is_large())
     }
 
-    /// Hands rows straight to the merge, each as a group of its own, if there is ample memory for them.
+    /// Hands rows straight to the merge, each run as a group of its own, if there is ample memory for them.
     fn try_keep_for_merge(&self, batch: &RecordBatch, group_bytes: usize) -> Result<bool> {
         // A row's states may be far wider than the row.
         if !is_ample(&self.limits.account) || batch.num_rows() * group_bytes > 4 * self.limits.batch_bytes {
             return Ok(false);
         }
-        let states = table::states_of_single_rows(&self.spec, batch)?;
+        let states = table::states_of_runs(&self.spec, batch)?;
         let is_kept = self.partitions.try_keep(&states, &self.assign(&states))?;
         self.final_groups.fetch_add(if is_kept { states.num_rows() } else { 0 }, Relaxed);
         Ok(is_kept)

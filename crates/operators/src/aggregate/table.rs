@@ -14,6 +14,7 @@ use super::{
     dense::DenseGroups,
     key_ranges::{Bounds, widen},
     keys::{Keys, as_key},
+    runs::Runs,
 };
 use crate::{
     accumulator::{self, ALLOCATION_BYTES},
@@ -52,6 +53,8 @@ pub struct Table<'a> {
     /// The groups for which every list has room.
     capacity: usize,
     rows: usize,
+    /// The groups that `states_of_runs` would have made of those rows, or more.
+    runs: usize,
 }
 
 impl<'a> Table<'a> {
@@ -66,6 +69,7 @@ impl<'a> Table<'a> {
             budget: limits.budget(sharers),
             capacity: 0,
             rows: 0,
+            runs: 0,
         }
     }
 
@@ -94,9 +98,9 @@ impl<'a> Table<'a> {
         self.rows
     }
 
-    /// Whether it has hardly reduced its rows.
+    /// Whether it has reduced its rows hardly more than `states_of_runs` would.
     pub fn is_futile(&self) -> bool {
-        self.groups() > self.rows / 10 * 9
+        self.groups() > self.runs / 10 * 9
     }
 
     /// Room is made for the worst case, in which every row starts a group. Rows are added this many at a time, so that
@@ -207,6 +211,8 @@ impl<'a> Table<'a> {
             self.dense.remember(&slots, new_rows.values(), &new_groups);
             groups = self.dense.groups_of(&slots);
         }
+        // An array finds a run's group for less than passing the run on would cost.
+        self.runs += groups.len();
         self.accumulate(batch, &groups, scratch_bytes(batch, new_rows.len())).map(|()| true)
     }
 
@@ -217,6 +223,7 @@ impl<'a> Table<'a> {
             self.grow(self.needed_capacity(rows))?;
         }
         let groups = self.groups_of(&self.key_columns(batch), rows, false)?;
+        self.runs += if self.spec.has_integer_keys() { Runs::count(&groups) } else { rows };
         self.accumulate(batch, &groups, scratch_bytes(batch, rows))
     }
 
@@ -293,18 +300,24 @@ fn scratch_bytes(batch: &RecordBatch, hashed_rows: usize) -> usize {
     hashed_rows * SCRATCH_BYTES_PER_ROW + (batch.num_rows() - hashed_rows) * 2 * size_of::<u32>()
 }
 
-/// Each row as a group of its own, with no hashing.
-pub fn states_of_single_rows(spec: &Spec, batch: &RecordBatch) -> Result<RecordBatch> {
-    let rows = batch.num_rows();
-    let groups: Vec<_> = (0..rows as u32).collect();
+/// Each run of rows with equal integer keys as a group of its own, or else each row. Nothing is hashed.
+pub fn states_of_runs(spec: &Spec, batch: &RecordBatch) -> Result<RecordBatch> {
+    let mut keys = Vec::from_iter(spec.keys.iter().map(|&(at, _)| batch.column(at).clone()));
+    let (groups, count) = match spec.has_integer_keys().then(|| Runs::of(&keys)).flatten() {
+        Some(Runs { starts, groups }) => {
+            keys = keys.iter().map(|key| expression::take(key, &starts)).collect::<Result<_>>()?;
+            (groups, starts.len())
+        }
+        None => ((0..batch.num_rows() as u32).collect(), batch.num_rows()),
+    };
     let results = spec.calls.iter().map(|call| {
         memory::check()?;
         let mut accumulators = new_accumulators(call);
-        accumulators.add(rows, &groups, None, &argument(call, batch));
-        accumulators.finish(0..rows, call.ty)
+        accumulators.add(count, &groups, None, &argument(call, batch));
+        accumulators.finish(0..count, call.ty)
     });
-    let keys = spec.keys.iter().map(|&(at, _)| Ok(as_key(batch.column(at))));
-    new_batch(&spec.states_schema(), keys.chain(results).collect::<Result<_>>()?, rows)
+    let keys = keys.iter().map(|key| Ok(as_key(key)));
+    new_batch(&spec.states_schema(), keys.chain(results).collect::<Result<_>>()?, count)
 }
 
 fn argument(call: &Call, batch: &RecordBatch) -> ArrayRef {

@@ -104,7 +104,7 @@ async fn ordered_keys_and_unique_ones_are_summed_rightly_in_full_batches() {
         let term = |at| if at % 13 == 0 || key(at) % 50 == 7 { Value::Null } else { Value::Int(at) };
         Relation { columns: columns.into(), rows: (0..rows).map(|at| vec![Value::Int(key(at)), term(at)]).collect() }
     };
-    for key in [|at| at / 70, |at| at / 20 + at % 3, |at| at / 9000] {
+    for key in [|at| at / 70, |at| at / 20 + at % 3, |at| at / 9000, |at| at / 2 % 29_000 * 9973] {
         expect_in_full_batches(&relation(70_000, key), calls.to_vec(), &[0..60_000, 60_000..70_000]).await;
     }
     // Both workers start with many keys that differ, though all groups fit into one batch.
