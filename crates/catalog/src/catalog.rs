@@ -19,6 +19,7 @@ use catalog_state::{
         intents::leaves_intent_open,
         objects::{self, ObjectKey},
         parts,
+        readable::Readable,
         rows::Rows,
     },
 };
@@ -35,6 +36,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{
     Claim, Intent, Pin,
+    backlog::Backlog,
     config::Config,
     host::Host,
     spare_intents::SpareIntents,
@@ -49,6 +51,7 @@ pub struct Catalog {
     spare_intents: Arc<SpareIntents>,
     /// Each `ticket_on_credit` holds one of these.
     credits: Arc<Semaphore>,
+    backlog: Arc<Backlog>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -77,6 +80,7 @@ impl Catalog {
             host,
             spare_intents: Arc::default(),
             credits: Arc::new(Semaphore::new(credits)),
+            backlog: Arc::default(),
             _closes_with_the_last_handle: Arc::new(guard),
         })
     }
@@ -163,6 +167,8 @@ impl Catalog {
     /// Waits in the cluster's queue. Hold no other ticket meanwhile. `gives_way` promises to heed
     /// `Ticket::wanted_back`.
     pub async fn ticket(&self, claim: Claim) -> Result<Ticket> {
+        let nodes = self.latest().members().len();
+        let _place = self.backlog.pass(&claim, nodes).await;
         Ticket::wait_for(self.node.clone(), claim).await
     }
 
@@ -458,11 +464,16 @@ impl Catalog {
 
     /// Which of this node's files must stay.
     pub async fn needed(&self) -> Result<Needed> {
-        let Writes { version, gc_watermark, intents } = self.node.client.ask(Request::Writes).await?;
+        let (Writes { version, gc_watermark, intents }, readable) =
+            match self.latest().cluster_version() >= model::ClusterVersion::V7 {
+                true => self.node.client.ask(Request::WritesAndReadable).await?,
+                false => (self.node.client.ask(Request::Writes).await?, Readable::default()),
+            };
         self.node.reach(version).await?;
         let mut mirror = self.node.follower.mirror.lock();
         mirror.forget_below(gc_watermark);
         mirror.last_intents = intents.clone();
+        mirror.readable = mirror.readable.and(&readable);
         Ok(mirror.needed(intents))
     }
 
