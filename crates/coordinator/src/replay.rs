@@ -47,6 +47,8 @@ struct State {
     failure: Option<Error>,
     /// Has one row for each batch. None once there was no room. The COPY goes on, but would not survive a failure.
     spool: Option<Spool>,
+    /// Why there is no spool, if that was for want of memory.
+    shortage: Option<Error>,
     /// For the batches of the spool that the disk had no room for.
     unspilled: Reservation,
 }
@@ -72,6 +74,7 @@ impl Replay {
             received: 0,
             failure: None,
             spool: Some(Spool::new(account)),
+            shortage: None,
             unspilled: account.reservation(),
         };
         Self {
@@ -120,7 +123,10 @@ impl Replay {
                     "a node has failed, and there was no room to keep the COPY's rows",
                 )
             };
-            return kept.ok_or_else(no_room)?.and_then(|kept| unpack(&kept, &state.schema)).map(Some);
+            return kept
+                .ok_or_else(|| state.shortage.clone().unwrap_or_else(no_room))?
+                .and_then(|kept| unpack(&kept, &state.schema))
+                .map(Some);
         }
         state.failure.clone().map_or(Ok(()), Err)?;
         let next = state.client.try_next().await.inspect_err(|error| {
@@ -144,8 +150,8 @@ impl Replay {
                 }
             }
         };
-        if state.spool.as_mut().is_none_or(|spool| self.account.watch().run(|| keep(spool)).is_err()) {
-            state.spool = None;
+        if let Some(Err(error)) = state.spool.as_mut().map(|spool| self.account.watch().run(|| keep(spool))) {
+            (state.spool, state.shortage) = (None, Some(error).filter(|it| it.state == SqlState::OUT_OF_MEMORY));
             self.is_whole.store(false, Relaxed);
         }
         Ok(Some(batch))
@@ -229,6 +235,17 @@ mod tests {
             assert!(replay.read().try_collect::<Vec<_>>().await.unwrap() == batches);
         }
         assert_eq!(replay.disk_failure().await.unwrap().state, SqlState::IO_ERROR);
+    }
+
+    #[tokio::test]
+    async fn rows_that_were_lost_for_want_of_memory_blame_no_node() {
+        let account = Governor::new(1 << 24, std::env::temp_dir()).unwrap().account();
+        let replay = Replay::new(stream::empty().boxed(), &account);
+        let unpacked =
+            (RecordBatch::new_empty(schema_of([])), Err(Error::new(SqlState::OUT_OF_MEMORY, "out of memory")));
+        replay.state.lock().await.client = stream::iter([Ok(unpacked)]).boxed();
+        assert!(replay.read().try_next().await.is_ok() && !replay.is_whole());
+        assert_eq!(replay.read().try_next().await.unwrap_err().state, SqlState::OUT_OF_MEMORY);
     }
 
     #[tokio::test]

@@ -15,9 +15,10 @@ use model::{Result, Type};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Fingerprint,
+    Fingerprint, StoredFile,
     decoded::Decoded,
     index::{Chunk, Index},
+    stored_file::Stamp,
 };
 
 /// Caching a chunk costs about as much as reading it once more, so that is done when it is read for the second time.
@@ -46,6 +47,7 @@ pub(crate) struct CachedSegment {
     /// One for each chunk, by row group and then by column.
     slots: Box<[Mutex<Slot>]>,
     columns: usize,
+    stamp: Stamp,
     loan: Loan,
 }
 
@@ -76,16 +78,20 @@ impl ColumnCache {
         cache
     }
 
-    /// None if there is no room even to count its reads.
-    pub fn segment(&self, file: Fingerprint, index: &Index) -> Option<Arc<CachedSegment>> {
-        if let Some(segment) = self.segments.read().get(&file) {
+    /// None if there is no room even to count its reads. A file that has been written to is read again, so that a scan
+    /// finds the damage and has it repaired.
+    pub fn segment(&self, file: Fingerprint, opened: &StoredFile, index: &Index) -> Option<Arc<CachedSegment>> {
+        let stamp = opened.stamp().ok()?;
+        if let Some(segment) = self.segments.read().get(&file).filter(|segment| segment.stamp == stamp) {
             return Some(segment.clone());
         }
         let columns = index.groups.first()?.chunks.len();
         let chunks = index.groups.len() * columns;
         let loan = self.borrow(chunks * size_of::<Mutex<Slot>>() + OVERHEAD_BYTES)?;
-        let segment = Arc::new(CachedSegment { slots: (0..chunks).map(|_| Mutex::default()).collect(), columns, loan });
-        Some(self.segments.write().entry(file).or_insert(segment).clone())
+        let segment =
+            Arc::new(CachedSegment { slots: (0..chunks).map(|_| Mutex::default()).collect(), columns, stamp, loan });
+        let _freed_without_the_lock = self.segments.write().insert(file, segment.clone());
+        Some(segment)
     }
 
     pub fn place<'a>(&'a self, segment: &'a CachedSegment, group: usize) -> Place<'a> {

@@ -418,7 +418,7 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
                     let opened = work.open_or_repair(source).await?;
                     wanted = work.wanted(source, &account).await?;
                     let cache = work.request.may_look_up.then_some(&work.scanner.columns);
-                    cached = cache.and_then(|cache| cache.segment(source.file.fingerprint, &opened.1));
+                    cached = cache.and_then(|cache| cache.segment(source.file.fingerprint, &opened.0.file, &opened.1));
                     opened
                 }
             };

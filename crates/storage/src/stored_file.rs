@@ -1,6 +1,11 @@
 //! An open segment, which is a whole file or a part of a pack.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io,
+    os::unix::fs::{FileExt, MetadataExt},
+    path::Path,
+};
 
 use memory::file_call;
 use model::Result;
@@ -18,6 +23,13 @@ pub struct StoredFile {
     bytes: Option<u64>,
 }
 
+/// It changes when a file is replaced or written to.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Stamp {
+    inode: u64,
+    modified: (i64, i64),
+}
+
 /// Opens a file that should be there. A missing file is damage, never an empty segment.
 pub fn open_file(path: &Path) -> Result<StoredFile> {
     file_call(|| File::open(path)).map(StoredFile::whole).map_err(|error| match error.kind() {
@@ -33,6 +45,11 @@ impl StoredFile {
 
     pub(crate) fn part(self, start: u64, bytes: u64) -> Self {
         Self { start, bytes: Some(bytes), ..self }
+    }
+
+    pub(crate) fn stamp(&self) -> io::Result<Stamp> {
+        let metadata = file_call(|| self.file.metadata())?;
+        Ok(Stamp { inode: metadata.ino(), modified: (metadata.mtime(), metadata.mtime_nsec()) })
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
+    time::{Duration, UNIX_EPOCH},
 };
 
 use arrow::{
@@ -246,24 +247,34 @@ async fn every_type_comes_back_as_written_and_the_parquet_library_reads_the_same
 }
 
 #[tokio::test]
-async fn columns_that_were_read_twice_need_no_file_until_they_age_or_a_statement_wants_their_memory() {
+async fn columns_that_were_read_twice_need_no_file_until_they_age_or_give_way_or_it_is_written_to() {
     let stored = Stored::new(&TYPES, VARIED_ROWS, |at, row| varied(TYPES[at], row)).await;
     let ((scanner, lender), positions) = (&stored.caching, Vec::from_iter(0..TYPES.len()));
-    let needs_file = async || {
+    let set_time = |time| File::options().write(true).open(&stored.path).unwrap().set_modified(time).unwrap();
+    let needs_file_at = async |time| {
         stored.damage_all_groups_but(usize::MAX);
+        set_time(time);
         let batches = stored.scan_by(Some(scanner), Expr::TRUE, &positions, 1).await.unwrap();
         assert!(concat_batches(stored.rows.schema_ref(), &batches).unwrap() == stored.rows);
         stored.repairs.swap(0, Relaxed) > 0
+    };
+    let needs_file = async || needs_file_at(UNIX_EPOCH).await;
+    let read_again = async || {
+        set_time(UNIX_EPOCH);
+        stored.scan_by(Some(scanner), Expr::TRUE, &positions, 1).await.unwrap();
     };
     let age = || (0..2).for_each(|_| scanner.forget_unused_pages());
     let take_pool = || lender.account().reservation().try_grow(lender.pool_bytes() - lender.used_bytes());
     for empty in [&age as &dyn Fn(), &|| assert!(take_pool())] {
         assert!(needs_file().await);
-        stored.scan_by(Some(scanner), Expr::TRUE, &positions, 1).await.unwrap();
+        read_again().await;
         assert!(!needs_file().await);
         empty();
         assert_eq!(lender.lent_bytes(), 0);
     }
+    read_again().await;
+    read_again().await;
+    assert!(!needs_file().await && needs_file_at(UNIX_EPOCH + Duration::from_nanos(1)).await);
 }
 
 #[tokio::test]
