@@ -272,7 +272,7 @@ async fn columns_that_were_read_twice_need_no_file_until_they_age_or_give_way_or
         empty();
         assert_eq!(lender.lent_bytes(), 0);
     }
-    read_again().await;
+    assert!(needs_file().await);
     read_again().await;
     assert!(!needs_file().await && needs_file_at(UNIX_EPOCH + Duration::from_nanos(1)).await);
 }
