@@ -10,6 +10,7 @@ mod key_ranges;
 mod keys;
 mod narrow_sums;
 mod packed_extremes;
+mod runs;
 mod string_agg;
 mod table;
 
@@ -38,7 +39,7 @@ pub use self::{
     table::{MOST_GROUPS, MOVING_BYTES_PER_GROUP, SCRATCH_BYTES_PER_ROW},
 };
 use crate::{
-    batch::{Projection, even_out, new_batch, position, positions},
+    batch::{Projection, even_out, new_batch, part, position, positions},
     cells::is_integer,
     limits::{Limits, is_ample},
     partitions::{Level, MOST_LEVELS, Partitions},
@@ -129,6 +130,10 @@ impl Spec {
         Self { keys, calls: Vec::new() }
     }
 
+    fn has_integer_keys(&self) -> bool {
+        self.keys.iter().all(|&(_, ty)| is_integer(ty))
+    }
+
     fn states_schema(&self) -> SchemaRef {
         schema_of(self.keys.iter().map(|&(_, ty)| ty).chain(self.calls.iter().map(|call| call.ty)))
     }
@@ -171,7 +176,7 @@ impl Task {
     fn new(spec: Spec, partial: bool, limits: &Limits, level: Level, sharers: usize) -> Self {
         let partitions = Partitions::new(spec.states_schema(), level, limits);
         let [spills, final_groups, next_to_merge] = Default::default();
-        let may_use_ranges = level.depth == 0 && sharers > 1 && spec.keys.iter().all(|&(_, ty)| is_integer(ty));
+        let may_use_ranges = level.depth == 0 && sharers > 1 && spec.has_integer_keys();
         let bounds = Mutex::new(may_use_ranges.then(|| vec![None; spec.keys.len()]));
         Self {
             spec,
@@ -221,7 +226,7 @@ impl Task {
                     let step_rows = (2 * limits.batch_bytes / table.group_bytes()).max(1);
                     for start in (0..batch.num_rows()).step_by(step_rows) {
                         let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
-                        if let Some(states) = self.set_aside(table::states_of_single_rows(spec, &rows)?)? {
+                        if let Some(states) = self.set_aside(table::states_of_runs(spec, &rows)?)? {
                             yield states;
                         }
                     }
@@ -235,7 +240,7 @@ impl Task {
                     && self.spills.load(Relaxed) > THRASHING_SPILLS;
                 let step_rows = if thrashes { limits.batch_rows } else { table.step_rows() };
                 for start in (0..batch.num_rows()).step_by(step_rows) {
-                    let rows = batch.slice(start, step_rows.min(batch.num_rows() - start));
+                    let rows = part(&batch, start, step_rows.min(batch.num_rows() - start));
                     let full = self.has_tried_enough(&table) || !table.try_make_room(&rows)?;
                     if full && !thrashes && table.groups() > 1 && level.depth < MOST_LEVELS {
                         rows_to_pass = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
@@ -306,13 +311,13 @@ impl Task {
         self.partial && table.is_futile() && (table.groups() >= TRIAL_GROUPS || is_large())
     }
 
-    /// Hands rows straight to the merge, each as a group of its own, if there is ample memory for them.
+    /// Hands rows straight to the merge, each run as a group of its own, if there is ample memory for them.
     fn try_keep_for_merge(&self, batch: &RecordBatch, group_bytes: usize) -> Result<bool> {
         // A row's states may be far wider than the row.
         if !is_ample(&self.limits.account) || batch.num_rows() * group_bytes > 4 * self.limits.batch_bytes {
             return Ok(false);
         }
-        let states = table::states_of_single_rows(&self.spec, batch)?;
+        let states = table::states_of_runs(&self.spec, batch)?;
         let is_kept = self.partitions.try_keep(&states, &self.assign(&states))?;
         self.final_groups.fetch_add(if is_kept { states.num_rows() } else { 0 }, Relaxed);
         Ok(is_kept)
