@@ -56,6 +56,23 @@ async fn on_narrow_tables() {
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+/// Every stage is cut into the smallest steps, and each of those into waves of one shard for each node.
+#[tokio::test]
+async fn in_steps_and_waves() {
+    if env::var_os("SLT_POSTGRES").is_some() {
+        return;
+    }
+    let mut failures = Vec::new();
+    for file in &files() {
+        let cluster = Cluster::on_files(4).await;
+        let options = "-c%20shardline.keep_work%3Dalways%20-c%20shardline.without%3Dreplica_groups";
+        let dsn = format!("{}?options={options}", cluster.node(4).dsn);
+        let outcome = Runner::new(|| Database::connect(&dsn, "shardline")).run_file_async(file).await;
+        failures.extend(outcome.err().map(|error| error.display(false).to_string()));
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
 async fn on_cluster(nodes: usize) {
     if env::var_os("SLT_POSTGRES").is_some() {
         return;

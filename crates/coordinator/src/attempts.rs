@@ -31,6 +31,7 @@ impl Run {
         } else {
             Vec::new()
         };
+        self.keep_nothing();
         // Only a query is sure to be able to start again without them.
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
@@ -82,6 +83,7 @@ impl Run {
                     deadline.set_left(retries.failover.after_move(&conditions, ran_for, deadline.left()));
                     clocks.attempt.restart();
                 }
+                Err(Setback::Failed(_)) if self.gives_up_kept_work() => clocks.attempt.restart(),
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
                     // No node has failed, so the ordinary plan may still use a replica group.
                     (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);

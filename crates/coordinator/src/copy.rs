@@ -11,6 +11,7 @@ use arrow::array::RecordBatch;
 use futures::{FutureExt, Stream, StreamExt, future, stream};
 use memory::TheNode;
 use model::{Error, Result, Table, TableColumn, logical::Query};
+use planner::steps::Keeping;
 use scheduler::Held;
 use shards::Written;
 use sql::{CopyOptions, KeyUse};
@@ -32,6 +33,18 @@ const QUEUED_BATCHES: usize = 2;
 
 /// A round ends after this many bytes of rows, which bounds what is kept on disk to try again with, and what a failure wastes.
 const ROUND_BYTES: usize = 4 << 30;
+
+/// A failure repeats the round that it meets. So a round also ends once it has taken this long, and this part of the time
+/// since the COPY began or last failed.
+const LEAST_ROUND_TIME: Duration = Duration::from_secs(2);
+const CALM_TIME_DIVISOR: u32 = 5;
+
+/// But each round leaves a segment in every shard, which is worth its cost for this many bytes of rows. The second figure
+/// holds once the COPY has met a failure.
+const SHARD_BYTES_PER_ROUND: [usize; 2] = [8 << 20, 1 << 20];
+
+/// Nor may those segments fill more than this part of the node's memory for describing them.
+const MOST_FULLNESS_FOR_SHORT_ROUNDS: f64 = 0.25;
 
 /// A client that sends nothing for this long has no use for its ticket.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -132,21 +145,37 @@ async fn write_in_rounds(
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
     let received_bytes = Arc::new(AtomicUsize::new(0));
+    let (mut calm_for, mut has_failed) = (Duration::ZERO, false);
     run.ticket.release();
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
         let Some(first) = first else { return Ok(written) };
+        if !worked.is_zero() {
+            run.scope.tracker.round_is_kept();
+        }
         let wanted_back = run.wait_for_ticket(0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
         let (bytes, earlier_bytes) = (received_bytes.clone(), received_bytes.load(Relaxed));
         let fullness = memory.account().used_bytes() as f64 / most_segments_bytes(memory.account()) as f64;
         let end_bytes = earlier_bytes + round_bytes(earlier_bytes, fullness);
+        let shards = run.view.snapshot.shard_map().shards.len();
+        let (least_bytes, least_time) = match run.scope.settings.keeping {
+            Keeping::Always => (earlier_bytes, Duration::ZERO),
+            Keeping::Auto if fullness < MOST_FULLNESS_FOR_SHORT_ROUNDS => (
+                shards * SHARD_BYTES_PER_ROUND[usize::from(has_failed)],
+                LEAST_ROUND_TIME.max(calm_for / CALM_TIME_DIVISOR),
+            ),
+            _ => (usize::MAX, Duration::ZERO),
+        };
+        let (started, attempts) = (Instant::now(), run.totals.attempts);
         let rest = stream::poll_fn(move |context| {
-            let next = if bytes.load(Relaxed) < end_bytes { ready!(rest.poll_recv(context)) } else { None };
+            let so_far = bytes.load(Relaxed);
+            let is_worth_keeping = so_far - earlier_bytes > least_bytes && started.elapsed() >= least_time;
+            let next = if so_far < end_bytes && !is_worth_keeping { ready!(rest.poll_recv(context)) } else { None };
             bytes.fetch_add(next.as_ref().map_or(0, memory::batch_bytes), Relaxed);
             Poll::Ready(next)
         });
-        let (started, rest) = (Instant::now(), one_round(rest, wanted_back, worked));
+        let rest = one_round(rest, wanted_back, worked);
         let deadline = Deadline::current();
         let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
@@ -154,6 +183,10 @@ async fn write_in_rounds(
         // What it keeps would otherwise grow with every round.
         run.scope.may_inline &= written.kept.is_empty();
         worked += started.elapsed();
+        let was_repeated = run.totals.attempts > attempts + 1;
+        calm_for = if was_repeated { Duration::ZERO } else { calm_for + started.elapsed() };
+        has_failed |= was_repeated;
+        Deadline::current().progress();
         run.ticket.end_round();
     }
 }

@@ -10,6 +10,7 @@ mod canceller;
 mod copy;
 mod dependents;
 mod failover;
+mod kept;
 mod keys;
 #[cfg(test)]
 #[allow(dead_code)]
@@ -50,6 +51,6 @@ pub use run::{Run, reads_any_source, tables_read};
 pub use scope::Scope;
 pub use statement::{columns_of, execute, query_of};
 pub use temporary::TemporarySchema;
-pub use tracker::{Status, Totals, Tracker, Wait};
+pub use tracker::{KeptWork, Status, Totals, Tracker, Wait};
 pub use transaction::{Mark, Transaction, now_micros};
 pub use view::View;

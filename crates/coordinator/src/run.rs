@@ -45,6 +45,7 @@ pub struct Run {
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
+    pub(crate) keeper: crate::kept::Keeper,
 }
 
 impl Run {
@@ -76,6 +77,7 @@ impl Run {
             derived: Default::default(),
             stragglers_avoided: 0,
             narrow: Default::default(),
+            keeper: Default::default(),
         }
     }
 

@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use catalog::Class;
@@ -86,18 +87,28 @@ impl Run {
     ) -> Result<Finished> {
         let Planned { mut planner, first_stage: mut next, group, tables, target, .. } = planned;
         self.has_tried_a_group |= group.is_some();
-        self.derived.saved_share = planner.saved_share();
-        let _pins = self.hold_derived(planner.derived_used().to_vec()).await?;
+        let kept = self.kept_work();
+        let in_charge = kept.as_ref().map_or(&planner, |kept| &kept.planner);
+        self.derived.saved_share = in_charge.saved_share();
+        let _pins = self.hold_derived(in_charge.derived_used().to_vec()).await?;
         // A load's first ticket is a short one, however many rows may follow.
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
         let mut attempt = self.start_attempt(class, avoided, group.as_deref().copied(), target.as_deref(), &tables)?;
         self.tables = tables;
         attempt.leaves_stragglers = input.is_none() && self.stragglers_avoided < MAX_STRAGGLERS;
         attempt.set_input(input);
+        if let Some(kept) = kept {
+            drop((planner, next));
+            return self.run_kept(kept, attempt).await;
+        }
         let (mut last, mut late, started) = (None, BTreeSet::new(), Instant::now());
         while let Some(mut stage) = next {
             if let Some(part) = self.part {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
+            }
+            if let Some(steps) = self.cut_if_long(&planner, &stage)? {
+                let kept = self.kept_from(planner, &stage, steps)?;
+                return self.run_kept(kept, attempt).await;
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let ended = attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await;
@@ -117,18 +128,24 @@ impl Run {
             attempt.free(planner.superseded());
             (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);
         }
-        // A write goes at the pace of its client and of other nodes' disks.
-        if !late.is_empty() && target.is_none() {
-            self.scope.node.catalog.complain_of(late.into_iter().collect(), started.elapsed());
-        }
-        if self.explain {
-            self.explanation = self.explained(&planner);
-        }
-        self.note_wanted_copies(&planner);
+        self.query_ends(&planner, late, started.elapsed());
         last.ok_or_else(|| Error::internal("a plan has no stage"))
     }
 
-    fn stage_ends(&mut self, measurements: &[Measurement], profile: &Profile, is_stopped: bool) {
+    pub(crate) fn query_ends(&mut self, planner: &Planner, late: BTreeSet<NodeId>, took: Duration) {
+        // A write goes at the pace of its client and of other nodes' disks.
+        if !late.is_empty() && !planner.writes() {
+            self.scope.node.catalog.complain_of(late.into_iter().collect(), took);
+        }
+        if self.explain {
+            self.explanation = self.explained(planner);
+            self.explanation.extend(self.scope.tracker.kept().line());
+        }
+        self.note_wanted_copies(planner);
+        self.keep_nothing();
+    }
+
+    pub(crate) fn stage_ends(&mut self, measurements: &[Measurement], profile: &Profile, is_stopped: bool) {
         self.totals.nodes = self.totals.nodes.max(profile.nodes);
         self.totals.wire_bytes += profile.wire_bytes();
         self.totals.cost_seconds += crate::reuse::cost_seconds(profile);
@@ -204,6 +221,6 @@ impl Run {
 }
 
 /// The only errors of the expressions that the planner computes below joins.
-fn is_overflow(error: &Error) -> bool {
+pub(crate) fn is_overflow(error: &Error) -> bool {
     [SqlState::NUMERIC_OUT_OF_RANGE, SqlState::DATETIME_OVERFLOW].contains(&error.state)
 }

@@ -25,6 +25,31 @@ struct Tracked {
     stage: u32,
     /// Of the latest attempt. Empty if its plan is too large to keep.
     outlines: Vec<Outline>,
+    kept: KeptWork,
+    /// Since when its work would be lost to a failure, and how long it had queued by then.
+    at_stake: Option<(tokio::time::Instant, Duration)>,
+    /// The time of the waves that the present query has kept.
+    kept_time: Duration,
+    /// Of all of a long query: the share that is kept, and that of the wave which is running.
+    wave: Option<(f64, f64)>,
+}
+
+/// What a statement has saved from failures, and what it has lost to them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct KeptWork {
+    /// Those that have finished. A step that is not divided is one, and so is a round of a COPY.
+    pub waves: u32,
+    /// The time from the start of work that was thrown away until it was begun again, without waits in the queue.
+    pub repeated_seconds: f64,
+}
+
+impl KeptWork {
+    /// For EXPLAIN ANALYZE.
+    pub fn line(self) -> Option<String> {
+        let Self { waves, repeated_seconds } = self;
+        let repeated = format!("{:.0} ms of work were lost and done again", 1000.0 * repeated_seconds);
+        (waves > 0).then(|| format!("Kept work: {waves} waves; {repeated}"))
+    }
 }
 
 /// Over all stages that ended.
@@ -75,6 +100,42 @@ impl Tracker {
         let tracked = &mut *self.0.lock();
         (tracked.totals, tracked.progress, tracked.stage) = (totals, Some(progress), 0);
         tracked.outlines.clear();
+        tracked.kept.repeated_seconds += tracked.restart_stake().as_secs_f64();
+    }
+
+    pub fn wave_starts(&self, kept_share: f64, own_share: f64) {
+        self.0.lock().wave = Some((kept_share, own_share));
+    }
+
+    pub fn wave_is_kept(&self) {
+        let tracked = &mut *self.0.lock();
+        let took = tracked.restart_stake();
+        tracked.kept_time += took;
+        tracked.kept.waves += 1;
+    }
+
+    pub fn round_is_kept(&self) {
+        self.0.lock().kept.waves += 1;
+    }
+
+    pub fn kept_work_is_lost(&self) {
+        let tracked = &mut *self.0.lock();
+        tracked.kept.repeated_seconds += std::mem::take(&mut tracked.kept_time).as_secs_f64();
+        tracked.wave = None;
+    }
+
+    /// One of the statement's queries has ended.
+    pub fn nothing_is_at_stake(&self) {
+        let tracked = &mut *self.0.lock();
+        (tracked.at_stake, tracked.kept_time, tracked.wave) = (None, Duration::ZERO, None);
+    }
+
+    pub fn kept(&self) -> KeptWork {
+        self.0.lock().kept
+    }
+
+    pub fn repeated(&self) -> Duration {
+        Duration::from_secs_f64(self.kept().repeated_seconds)
     }
 
     /// For work that has no stage.
@@ -106,6 +167,7 @@ impl Tracker {
     pub fn status(&self) -> Status {
         let tracked = self.0.lock();
         let share = tracked.progress.as_ref().filter(|_| tracked.waiting.is_none()).and_then(Progress::share);
+        let share = tracked.wave.map(|(kept, own)| kept + own * share.unwrap_or(0.0)).or(share);
         Status {
             waiting: tracked.waiting.map(|(wait, _)| wait),
             queued_seconds: tracked.queued_so_far().as_secs_f64(),
@@ -123,6 +185,13 @@ impl Tracker {
 }
 
 impl Tracked {
+    /// Gives the time that was at stake until now.
+    fn restart_stake(&mut self) -> Duration {
+        let queued = self.queued_so_far();
+        let earlier = self.at_stake.replace((tokio::time::Instant::now(), queued));
+        earlier.map_or(Duration::ZERO, |(since, before)| since.elapsed().saturating_sub(queued.saturating_sub(before)))
+    }
+
     fn queued_so_far(&self) -> Duration {
         self.queued + self.waiting.filter(|(wait, _)| wait.is_queue()).map_or(Duration::ZERO, |(_, at)| at.elapsed())
     }

@@ -12,6 +12,7 @@ mod attempt;
 mod batcher;
 mod codec;
 mod credit;
+mod deal;
 mod inbox;
 mod message;
 mod node;
@@ -26,7 +27,8 @@ mod sent;
 mod tests;
 
 pub use attempt::Attempt;
-pub use codec::{decode, encode, encode_in_any_order, estimate_bytes};
+pub use codec::{decode, decode_in_any_form, encode, encode_in_any_order, estimate_bytes};
+pub use deal::{Dealer, Dealt};
 pub use message::Payload;
 pub use node::Exchanges;
 pub use piggyback::{CountingTree, Deliveries};

@@ -41,10 +41,10 @@ pub const FRAME_ROWS_BYTES: usize = 1 << 20;
 
 /// The buffer takes this part of the account's share, and never less than the minimum, which is not refused.
 const SHARE_DIVISOR: usize = 10;
-const MIN_BUFFER_BYTES: usize = 256 << 10;
+pub const MIN_BUFFER_BYTES: usize = 256 << 10;
 
 /// A buffered row's group, which becomes its place in the sorted order, and a copy of one of its values or its old place.
-const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
+pub const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
 
 /// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
 const ROWS_WORTH_A_TASK: usize = 8192;
@@ -319,29 +319,29 @@ impl Router {
     }
 }
 
-struct Buffer {
-    batches: Vec<RecordBatch>,
+pub struct Buffer {
+    pub batches: Vec<RecordBatch>,
     /// The group of each row of each batch.
-    groups: Vec<Vec<u32>>,
-    reservation: Reservation,
+    pub groups: Vec<Vec<u32>>,
+    pub reservation: Reservation,
 }
 
 /// A buffer's rows in the order of their groups.
-struct Sorted {
-    picker: Picker,
+pub struct Sorted {
+    pub picker: Picker,
     _reservation: Reservation,
     /// Where each group starts, and the last one ends.
-    starts: Vec<usize>,
-    row_bytes: usize,
+    pub starts: Vec<usize>,
+    pub row_bytes: usize,
 }
 
 impl Buffer {
-    fn new(account: &Account) -> Self {
+    pub fn new(account: &Account) -> Self {
         Self { batches: Vec::new(), groups: Vec::new(), reservation: account.reservation() }
     }
 
     /// A counting sort. It keeps the order within a group, which often compresses well.
-    fn sort(self, group_count: usize) -> Result<Sorted> {
+    pub fn sort(self, group_count: usize) -> Result<Sorted> {
         let Self { batches, mut groups, reservation } = self;
         // Rows that go nowhere are sorted behind the last group.
         let (mut starts, slot) = (vec![0; group_count + 2], |group: u32| group_count.min(group as usize));

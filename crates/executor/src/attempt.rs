@@ -11,7 +11,7 @@ use catalog::Snapshot;
 use exchange::CountingTree;
 use memory::Account;
 use model::{
-    Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
+    Assignment, Batches, Error, ExchangeId, HeldId, NodeId, Result, RunId, SqlState,
     alarm::Alarm,
     plan::{Exchange, Measurement, Nodes, Operator, Plan, Profile, Sink, Stage},
 };
@@ -56,6 +56,7 @@ pub enum Ended<Reason> {
 }
 
 /// A run that is proved complete.
+#[derive(Default)]
 pub struct Finished {
     pub measurements: Vec<Measurement>,
     pub profile: Profile,
@@ -85,6 +86,10 @@ impl Attempt {
     /// No later stage may read these. A node that takes part in none keeps them until the attempt ends.
     pub fn free(&mut self, ids: Vec<HeldId>) {
         self.freed.extend(ids.into_iter().filter(|id| self.held.remove(id).is_some()));
+    }
+
+    pub fn assignment(&self) -> Arc<Assignment> {
+        self.participant.assignment.clone()
     }
 
     pub fn progress(&self) -> Progress {
@@ -227,15 +232,20 @@ impl Attempt {
         })
     }
 
-    /// Remembers where a finished stage has held its results, and gives their measurements.
+    /// Remembers where a finished stage has held its results, and gives their measurements, or those of its layers.
     fn note_holds(&mut self, stage: &Stage, mut holds: BTreeMap<HeldId, HeldPart>) -> Result<Vec<Measurement>> {
         let mut measurements = Vec::new();
         for job in &stage.jobs {
-            if let Sink::Hold(hold) = &job.sink {
-                let part = holds.remove(&hold.id).ok_or_else(|| Error::internal("a held result was not measured"))?;
-                measurements.push(part.measurement(hold));
-                self.held.insert(hold.id, job.nodes.clone());
-            }
+            let id = match &job.sink {
+                Sink::Hold(hold) => {
+                    self.held.insert(hold.id, job.nodes.clone());
+                    hold.id
+                }
+                Sink::Keep(layer) => layer.counted_as(),
+                _ => continue,
+            };
+            let part = holds.remove(&id).ok_or_else(|| Error::internal("a held result was not measured"))?;
+            measurements.push(part.measurement(id));
         }
         Ok(measurements)
     }

@@ -22,6 +22,7 @@ use crate::{
     answer::{Answer, Arriving},
     client_rows,
     hold::Holder,
+    kept::Keep,
     local_replicas,
     local_run::LocalRun,
     message::{Orders, Up},
@@ -110,6 +111,7 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
             .boxed()
         }
         Sink::Files(to) => export(participant, to.clone(), plan.columns.clone(), pipelines.fragment(plan)?).boxed(),
+        &Sink::Keep(layer) => fill(Keep::new(&participant, layer)?, pipelines.fragment(plan)?).boxed(),
         Sink::Analyze => {
             let types = plan.columns.iter().map(|column| column.ty).collect();
             fill(Analyze { participant, types }, pipelines.fragment(plan)?).boxed()

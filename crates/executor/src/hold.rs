@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt};
 use memory::{InTurns, Spool, Spooled};
 use model::{
-    Batches, Column, Error, Result, Value,
+    Batches, Column, Error, HeldId, Result, Value,
     plan::{Hold, Measurement},
 };
 use serde::{Deserialize, Serialize};
@@ -127,6 +127,11 @@ impl Sink for Holder {
 }
 
 impl HeldPart {
+    /// Of rows that are stored as so many bytes of frames.
+    pub fn counted(rows: u64, wire_bytes: u64) -> Self {
+        Self { complete: true, rows, wire_bytes, busiest_node_rows: rows, ..Self::default() }
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.complete &= other.complete;
         self.rows += other.rows;
@@ -142,9 +147,9 @@ impl HeldPart {
         }
     }
 
-    pub fn measurement(self, hold: &Hold) -> Measurement {
+    pub fn measurement(self, id: HeldId) -> Measurement {
         Measurement {
-            id: hold.id,
+            id,
             complete: self.complete,
             rows: self.rows,
             memory_bytes: self.memory_bytes,

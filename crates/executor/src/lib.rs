@@ -11,6 +11,7 @@ mod client_rows;
 mod fetch;
 mod fragments;
 mod hold;
+pub mod kept;
 mod local_replicas;
 mod local_run;
 mod message;
@@ -74,6 +75,7 @@ struct ExecutorState {
     /// How many tasks run one operator side by side.
     workers_per_operator: usize,
     late: fetch::LateNodes,
+    kept: kept::Stores,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -111,8 +113,11 @@ impl Executor {
             last_assignments: Mutex::default(),
             workers_per_operator,
             late: Default::default(),
+            kept: Default::default(),
             participants: Mutex::default(),
         });
+        let served = node.clone();
+        node.transport.serve(Service::Kept, move |_, channel| kept::serve(served.clone(), channel));
         let (served, io) = (node.clone(), node.transport.io_runtime());
         let _entered = io.enter();
         node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));

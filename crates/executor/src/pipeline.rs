@@ -134,7 +134,7 @@ impl<'a> Pipelines<'a> {
     }
 
     /// `filters` come from joins above, which have no use for rows that fail them.
-    fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+    pub fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())
     }
 
@@ -167,6 +167,11 @@ impl<'a> Pipelines<'a> {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
                 operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
+            }
+            &Operator::ShardStamp(stamp) => self.stamp_shards(plan, stamp, filters)?,
+            Operator::Frames(frames) => {
+                let input = plan.inputs.first().map(|input| self.streams_in_any_form(input, &[])).transpose()?;
+                self.frames(frames, input.unwrap_or_default())?
             }
             Operator::Pack => {
                 vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), self.participant.me())]

@@ -29,10 +29,14 @@ pub fn open(
     let progress = participant.progress.add_scan(match scan.source {
         Source::Table(table) | Source::Changes(table, _) | Source::Whole(table) => participant.snapshot.rows(table),
         Source::Files(ref files) => files.estimated_rows,
+        Source::Kept(_) => 0,
     });
     let (participant, scan, delivered, filters) =
         (participant.clone(), scan.clone(), delivered.to_vec(), filters.to_vec());
     async move {
+        if let Source::Kept(kept) = &scan.source {
+            return crate::kept::read(&participant, kept, &splits, (&scan.columns, &delivered));
+        }
         let Participant { node, snapshot, account, .. } = &*participant;
         let request = move |filter| request(&scan.columns, filter, &delivered, &filters).map(ScanRequest::in_any_form);
         let (streams, groups) = match scan.source {
@@ -58,6 +62,7 @@ pub fn open(
                 let (shards, workers) = (shards.collect(), node.workers_per_operator);
                 return node.shards.scan_changes(snapshot, (table, changes), request, shards, workers, account).await;
             }
+            Source::Kept(_) => unreachable!("it was read above"),
             Source::Files(files) => {
                 let location = snapshot.location(&files.location)?;
                 files::scan(files, location, &splits, request(scan.filter)?, node.workers_per_operator, account)?

@@ -190,7 +190,7 @@ impl Campaign {
             ("auto", "off", wrong()),
         ];
         let first = dice.below(self.clusters.len());
-        let variant = |(at, (strategy, adaptive, scale))| {
+        let variant = |(at, (strategy, adaptive, scale)): (usize, _)| {
             let cluster = (first + at) % self.clusters.len();
             // Most ways to send less pay only on large tables, and some only when their rivals are away.
             let size = dice.pick(&[1, 30, 1000, 100_000]);
@@ -198,12 +198,15 @@ impl Campaign {
             let rivals = ["local_copies, reduction", "local_copies, early_aggregation, few_receivers"];
             let without = dice.pick(&["none", "none", "local_copies", rivals[0], rivals[1]]);
             let stops = dice.pick(&["off", "off", "on"]);
+            let node = dice.below(self.clusters[cluster].len());
+            let keeps = if (first + node + at).is_multiple_of(3) { "always" } else { "on" };
             let settings = format!(
                 "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
                  SET shardline.estimate_scale = {scale}; SET shardline.size_scale = {size}; \
-                 SET shardline.without = '{without}'; SET shardline.random_stops = {stops}"
+                 SET shardline.without = '{without}'; SET shardline.random_stops = {stops}; \
+                 SET shardline.keep_work = {keeps}"
             );
-            Variant { cluster, node: dice.below(self.clusters[cluster].len()), settings }
+            Variant { cluster, node, settings }
         };
         plans.into_iter().enumerate().map(variant).collect()
     }

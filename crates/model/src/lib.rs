@@ -22,6 +22,7 @@ pub mod format;
 pub mod hash;
 mod ids;
 pub mod interrupt;
+pub mod kept;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;

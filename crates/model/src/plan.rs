@@ -12,6 +12,7 @@ use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value, Version,
     files::{Export, FileSet},
+    kept::{Frames, Kept, LayerId},
     logical::{JoinKind, Series, Unnest, Window},
 };
 
@@ -45,6 +46,8 @@ pub enum Sink {
     Analyze,
     /// The rows become files, which have no names until the statement ends. Rows for one file must be on one node.
     Files(Arc<Export>),
+    /// The rows come from `Operator::Frames`, and their frames are stored. It came with `ClusterVersion::V7`.
+    Keep(LayerId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -168,6 +171,10 @@ pub enum Operator {
     Pack,
     /// The rows in the frames that are its input's only column, in order.
     Unpack,
+    /// As `Stamp`, but with the position of the shard that the row was read from. Its input is a scan.
+    /// This and the next came with `ClusterVersion::V7`.
+    ShardStamp(Column),
+    Frames(Frames),
 }
 
 /// Adds a bigint column with the node of each row's range, for `Route::ToRange`. A row that comes after `n` of the bounds
@@ -241,6 +248,8 @@ pub enum Source {
     Changes(TableId, Changes),
     /// A narrow table, which is read as a replicated one is: each node that scans it delivers all of its rows.
     Whole(TableId),
+    /// What an earlier step of a long statement has kept. Its splits are the shards. It came with `ClusterVersion::V7`.
+    Kept(Box<Kept>),
 }
 
 /// Committed rows that a table has at one of two versions.
@@ -269,7 +278,7 @@ impl Source {
     /// Every split, with the node that answers for it.
     pub fn splits(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = (SplitId, NodeId)> {
         match self {
-            Self::Table(_) | Self::Changes(..) | Self::Whole(_) => {
+            Self::Table(_) | Self::Changes(..) | Self::Whole(_) | Self::Kept(_) => {
                 Either::Left(assignment.shards().iter().map(|&(shard, owner)| (shard.into(), owner)))
             }
             Self::Files(files) => {

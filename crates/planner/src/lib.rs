@@ -13,6 +13,8 @@
 //! 3. `validate` proves the stage right, without trusting any of the above.
 //! 4. While it runs, `stages::stops` hears of operators that are far over their estimates, and may have it stopped.
 //!
+//! `steps` cuts the stages of a long statement, so that a failure loses little.
+//!
 //! Before all that, `derived` may rewrite the query to read derived tables. `report` turns plans into EXPLAIN's text, profiles and forecasts.
 
 mod costing;
@@ -21,6 +23,7 @@ mod prepare;
 mod report;
 mod search;
 mod stages;
+pub mod steps;
 mod technique;
 #[cfg(test)]
 mod tests;
@@ -75,6 +78,7 @@ impl Context {
                 self.stats.get(table).map(|stats| stats.rows as f64)
             }
             Source::Files(files) => Some(files.estimated_rows as f64),
+            Source::Kept(_) => None,
         }
     }
 }
@@ -101,6 +105,7 @@ pub struct Settings {
     /// Reads a derived table that matches, whatever that costs. It only loses time, so it is off. Turn it on to test that they
     /// change no answer on small data (journal 1500).
     pub prefers_derived: bool,
+    pub keeping: steps::Keeping,
 }
 
 impl Default for Settings {
@@ -115,6 +120,7 @@ impl Default for Settings {
             without: Techniques::default(),
             reuse: true,
             prefers_derived: false,
+            keeping: steps::Keeping::Auto,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! It works out where rows are from the plan alone, and believes nothing that the search said. A mistake in the
 //! search thus becomes an error, and never a wrong answer.
 
+mod steps;
+
 use std::{
     collections::{BTreeSet, HashMap},
     sync::Arc,
@@ -12,10 +14,12 @@ use expression::is_volatile;
 use itertools::Itertools;
 use model::{
     Assignment, Column, Distribution, Error, Expr, HeldId, NodeId, Result, Table, TableId,
+    kept::Place,
     logical::JoinKind,
     plan::{Exceptions, Exchange, Fetch, Hop, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
+pub use self::steps::is_stable;
 use crate::{
     Context, Goal,
     prepare::{conditions::hashes_as, tree::window_reads},
@@ -180,7 +184,7 @@ impl Validator {
         let mut rows = inputs.first().cloned().unwrap_or_default();
         let replicated = rows.homes.is_none();
         let is_right = match &plan.operator {
-            Operator::Scan(scan) => return self.scan(scan),
+            Operator::Scan(scan) => return self.scan(scan, wanted),
             Operator::Held { id, positions } => {
                 let (columns, held, holders) = self.held.get(id)?;
                 if held.homes.is_none() && !nodes.iter().all(|node| holders.contains(node)) {
@@ -216,6 +220,10 @@ impl Validator {
                 rows.stamp = Some(*stamp);
                 !replicated
             }
+            Operator::ShardStamp(stamp) => {
+                rows.stamp = Some(*stamp);
+                matches!(&plan.inputs[0].operator, Operator::Scan(it) if !matches!(it.source, Source::Files(_))) && !replicated
+            }
             Operator::Filter(condition) => !(replicated && is_volatile(condition)),
             Operator::Map(exprs) => {
                 for (column, expr) in exprs {
@@ -231,7 +239,7 @@ impl Validator {
             // Every node must cut by the same bounds.
             Operator::Ranges(_) => !replicated && inputs[1].homes.is_none(),
             Operator::Pack => !replicated,
-            Operator::Unpack => false,
+            Operator::Unpack | Operator::Frames(_) => false,
             Operator::Window(window) => rows.keeps_together(&window.partition),
             Operator::Sort { count, .. } | Operator::Limit { offset: 0, count } => {
                 !replicated && wanted.is_some_and(|wanted| count.is_none_or(|count| count >= wanted))
@@ -241,10 +249,11 @@ impl Validator {
         is_right.then_some(rows)
     }
 
-    fn scan(&self, scan: &Scan) -> Option<Rows> {
+    fn scan(&self, scan: &Scan, wanted: Option<u64>) -> Option<Rows> {
         let table = match &scan.source {
             Source::Table(table) | Source::Changes(table, _) => table,
             Source::Whole(_) => return (scan.splits.is_none() && !is_volatile(&scan.filter)).then(Rows::default),
+            Source::Kept(kept) => return self.kept(scan, kept, wanted),
             Source::Files(files) => {
                 return scan.splits.is_none().then(|| Rows::on(files.readers(&self.assignment), &[]));
             }
@@ -375,8 +384,10 @@ fn joined(join: &Join, left: &Rows, right: &Rows, inputs: &[Plan]) -> Option<Row
     };
     // Rows that match have the same stamp, and so are on one node.
     if join.keys.iter().any(|key| (Some(key.left), Some(key.right)) == (left.stamp, right.stamp)) && !keeps_right {
-        let left_was_fetched =
-            matches!(inputs[0].operator, Operator::Exchange(Exchange { route: Route::ToNode(_), .. }));
+        let left_was_fetched = match &inputs[0].operator {
+            Operator::Scan(Scan { source: Source::Kept(kept), .. }) => matches!(kept.place, Place::ByStamp(_)),
+            other => matches!(other, Operator::Exchange(Exchange { route: Route::ToNode(_), .. })),
+        };
         let turned = join.kind == JoinKind::Inner && left_was_fetched;
         let mut rows = if turned { right } else { left }.clone();
         for key in &join.keys {
@@ -444,7 +455,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
             return require(plan.inputs.iter().all(|input| types(input) == types(plan)), "a union's inputs differ");
         }
         Operator::Held { .. } | Operator::Values(_) | Operator::Series(_) | Operator::Input => return Ok(()),
-        Operator::Pack | Operator::Unpack => return Ok(()),
+        Operator::Pack | Operator::Unpack | Operator::Frames(_) => return Ok(()),
         Operator::Ranges(it) => {
             let has_keys = |input: &Plan| it.order.iter().all(|key| input.columns.contains(&key.column));
             require(plan.inputs.len() == 2 && plan.inputs.iter().all(has_keys), "ranges lack their bounds or a key")?;
@@ -456,7 +467,7 @@ fn check_columns(plan: &Plan) -> Result<()> {
         &Operator::Exchange(Exchange { route: Route::ToNode(stamp) | Route::ToRange(stamp), .. }) => {
             (vec![stamp], and(vec![]))
         }
-        &Operator::Stamp(stamp) => (vec![], and(vec![stamp])),
+        &(Operator::Stamp(stamp) | Operator::ShardStamp(stamp)) => (vec![], and(vec![stamp])),
         Operator::Exchange(_) | Operator::Fetch(_) | Operator::Limit { .. } => (vec![], and(vec![])),
         Operator::Filter(condition) => (condition.columns(), and(vec![])),
         Operator::Map(exprs) => {

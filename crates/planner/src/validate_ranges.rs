@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use model::{
     Result, SortKey,
-    plan::{Exchange, Operator, Plan, Route, Stage},
+    plan::{Exchange, Operator, Plan, Route, Scan, Source, Stage},
 };
 
 use crate::validate::require;
@@ -18,7 +18,7 @@ pub fn check(stage: &Stage) -> Result<()> {
         _ => None,
     });
     for alike in cuts.into_group_map().into_values().filter(|alike| alike.len() > 1) {
-        let is_fixed = matches!(alike[0].1.operator, Operator::Held { .. } | Operator::Values(_));
+        let is_fixed = matches!(alike[0].1.operator, Operator::Held { .. } | Operator::Values(_) | Operator::Scan(Scan { source: Source::Kept(_), .. }));
         require(is_fixed && alike.iter().all_equal(), "two readings could cut their rows into different ranges")?;
     }
     Ok(())

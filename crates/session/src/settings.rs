@@ -2,6 +2,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use expression::TimeZone;
 use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState, role::RoleId};
+use planner::steps::Keeping;
 use planner::JoinStrategy;
 
 /// Every session keeps its settings. Every name in every statement is also looked for in each schema of the search path.
@@ -112,6 +113,21 @@ const SETTINGS: &[Setting] = &[
         default: "on",
         expected: "on or off",
         apply: |settings, value| switch(&mut true, value).inspect(|it| settings.always_writes_files = it == "off"),
+    },
+    Setting {
+        name: "shardline.keep_work",
+        default: "on",
+        expected: "on, off or always",
+        apply: |settings, value| {
+            let is_always = value.eq_ignore_ascii_case("always");
+            let shown = if is_always { "always".into() } else { switch(&mut true, value)? };
+            settings.planner.keeping = match &*shown {
+                "always" => Keeping::Always,
+                "on" => Keeping::Auto,
+                _ => Keeping::Never,
+            };
+            Some(shown)
+        },
     },
     Setting {
         name: "shardline.query_memory",

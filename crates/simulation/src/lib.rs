@@ -27,6 +27,7 @@ mod forgetting;
 mod growth;
 mod history;
 mod hung_disks;
+mod kept_work;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;

@@ -1,5 +1,5 @@
 use bytes::Bytes;
-use coordinator::{Status, Totals};
+use coordinator::{KeptWork, Status, Totals};
 use model::{Float, QueryId, Type, Value};
 use planner::Outline;
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,9 @@ pub struct Entry {
     /// It reads rows that its user may not see, so only admins get its profile and its figures.
     #[serde(skip)]
     pub is_concealed: bool,
+    /// It is sent beside the entry, whose format is older.
+    #[serde(skip)]
+    pub kept: KeptWork,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,7 +50,7 @@ pub enum State {
 }
 
 impl Entry {
-    pub const COLUMNS: [(&str, Type); 18] = [
+    pub const COLUMNS: [(&str, Type); 20] = [
         ("id", Type::BigInt),
         ("node", Type::Text),
         ("username", Type::Text),
@@ -66,6 +69,8 @@ impl Entry {
         ("query", Type::Text),
         ("profile", Type::Text),
         ("core_seconds", Type::Double),
+        ("waves", Type::Integer),
+        ("repeated_seconds", Type::Double),
     ];
 
     /// `node` is the name of its coordinator.
@@ -98,6 +103,8 @@ impl Entry {
             Value::Text(self.text.clone()),
             self.profile_json().map_or(Value::Null, Value::Text),
             float(totals.cost_seconds),
+            int(self.kept.waves.into()),
+            float(self.kept.repeated_seconds),
         ]
     }
 
@@ -105,6 +112,7 @@ impl Entry {
     pub fn shown_to(mut self, viewer: Viewer) -> Self {
         if self.is_concealed && !viewer.is_admin {
             (self.totals, self.status.stage, self.profile) = (Totals::default(), 0, None);
+            self.kept = KeptWork::default();
         }
         if viewer.may_see(self.user_id) {
             return self;
@@ -136,6 +144,23 @@ impl Entry {
 /// With the name of its coordinator.
 #[derive(Serialize, Deserialize)]
 pub struct EntryOfNode(pub Entry, pub Value);
+
+/// The same since `ClusterVersion::V7`.
+#[derive(Serialize, Deserialize)]
+pub struct EntryWithKeptWork(EntryOfNode, KeptWork);
+
+impl From<EntryOfNode> for EntryWithKeptWork {
+    fn from(entry: EntryOfNode) -> Self {
+        let kept = entry.0.kept;
+        Self(entry, kept)
+    }
+}
+
+impl From<EntryWithKeptWork> for Entry {
+    fn from(EntryWithKeptWork(entry, kept): EntryWithKeptWork) -> Self {
+        Self { kept, ..entry.0 }
+    }
+}
 
 impl Listed for EntryOfNode {
     fn row(&self) -> Vec<Value> {

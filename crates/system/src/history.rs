@@ -87,6 +87,7 @@ impl History {
                 totals: Totals::default(),
                 profile: None,
                 is_concealed: false,
+                kept: Default::default(),
             };
             let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
             self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller });
@@ -156,7 +157,7 @@ impl Running {
     fn so_far(&self) -> Entry {
         let (seconds, status, totals) =
             (self.start.elapsed().as_secs_f64(), self.tracker.status(), self.tracker.totals());
-        Entry { seconds, status, totals, ..self.entry.clone() }
+        Entry { seconds, status, totals, kept: self.tracker.kept(), ..self.entry.clone() }
     }
 }
 

@@ -135,6 +135,10 @@ impl<Item> Default for Part<Item> {
 }
 
 impl<Item> Part<Item> {
+    pub fn map<Other>(self, change: impl Fn(Item) -> Other) -> Part<Other> {
+        Part { rows: self.rows.into_iter().map(|(place, item)| (place, change(item))).collect(), next: self.next }
+    }
+
     /// For items in no order and of one size, of which the last may be one too many.
     pub fn of(items: Vec<Item>, item_bytes: usize, limit_bytes: usize) -> Self {
         let rows = items.into_iter().map(|item| (Place { rank: Vec::new(), bytes: item_bytes }, item)).collect();

@@ -9,7 +9,7 @@ use transport::{Service, Transport};
 
 use crate::{
     History, OpenTransactions, Savings, Viewer, Vitals,
-    entry::EntryOfNode,
+    entry::{EntryOfNode, EntryWithKeptWork},
     history::{coordinator_of, not_running},
     listing::{Chooser, Listed, Part, Wanted},
     peers::{Peers, Question, Request, Search, Selection},
@@ -88,6 +88,10 @@ fn serve(
             match question {
                 Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
                 Question::Queries(request) => Ok(model::encode(&queries(&history, &catalog, &governor, request).await)),
+                Question::QueriesWithKeptWork(request) => {
+                    let part = queries(&history, &catalog, &governor, request).await;
+                    Ok(model::encode(&part.map(|part| part.map(EntryWithKeptWork::from))))
+                }
                 Question::Ended(Search { viewer, condition, with_profiles, limit_bytes }) => {
                     let wanted = Wanted { condition, ..Wanted::all() };
                     let found =

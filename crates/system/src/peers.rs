@@ -12,7 +12,7 @@ use transport::{Service, Transport};
 use crate::{
     Viewer,
     ended::Ended,
-    entry::{Entry, EntryOfNode},
+    entry::{Entry, EntryOfNode, EntryWithKeptWork},
     listing::{Part, Wanted},
     open_transactions,
     views::only_query,
@@ -54,6 +54,8 @@ pub enum Question {
     Savings,
     Queries(Request),
     History(Request),
+    /// It takes the place of `Queries` from cluster version 7 on.
+    QueriesWithKeptWork(Request),
 }
 
 /// Asks for a node's `Part` of a list of statements.
@@ -118,6 +120,11 @@ impl Peers {
             let (Request { viewer, with_profiles, .. }, only) = (request.clone(), only_query(&request.wanted));
             let selection = || Selection { viewer, only, with_profiles, limit_bytes: share_bytes(nodes.len()) };
             return Ok(self.gather(nodes, || Question::Entries(selection())).await);
+        }
+        if version >= ClusterVersion::V7 {
+            let entries: Vec<EntryWithKeptWork> =
+                self.statements(("queries", nodes), request, Question::QueriesWithKeptWork).await?;
+            return Ok(entries.into_iter().map(Entry::from).collect());
         }
         let entries: Vec<EntryOfNode> = self.statements(("queries", nodes), request, Question::Queries).await?;
         Ok(entries.into_iter().map(|it| it.0).collect())

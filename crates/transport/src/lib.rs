@@ -79,10 +79,12 @@ pub enum Service {
     Fetch,
     /// What nodes tell the adviser, and the jobs on derived tables that it gives them.
     Derived,
+    /// The leases under which a node stores a long statement's kept results.
+    Kept,
 }
 
 impl Service {
-    const ALL: [Self; 11] = [
+    const ALL: [Self; 12] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -94,6 +96,7 @@ impl Service {
         Self::Relay,
         Self::Fetch,
         Self::Derived,
+        Self::Kept,
     ];
 
     fn is_urgent(self) -> bool {

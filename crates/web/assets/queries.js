@@ -44,7 +44,7 @@ export async function findQueries(filter) {
 function status(query) {
   if (query.error) return h("div.small.bad", query.error);
   if (query.waiting_for) return h("div.small", `waits for ${query.waiting_for}`);
-  return !isOver(query) && h("div.progress.small", bar(query.progress), `stage ${query.stage}`);
+  return !isOver(query) && h("div.progress.small", bar(query.progress), `stage ${query.stage}${query.waves ? `, ${query.waves} waves kept` : ""}`);
 }
 
 let listed = { filter: "", queries: [] };
@@ -80,6 +80,8 @@ export function showQuery(query) {
     figure(counted(query, query.bytes_spilled), "spilled"),
     figure(query.nodes, query.nodes === 1 ? "node" : "nodes"),
     query.attempts > 1 && figure(query.attempts, "attempts"),
+    query.waves > 0 && figure(query.waves, "waves kept"),
+    query.repeated_seconds > 0 && figure(duration(query.repeated_seconds), "done twice"),
   ];
   show("query", back,
     h("section.card",

@@ -54,7 +54,7 @@ pub type Request = (String, Vec<String>);
 
 fn columns_of(view: &str) -> Option<String> {
     match view {
-        "queries" => Some(format!("{QUERY_COLUMNS}, waiting_for, stage, progress")),
+        "queries" => Some(format!("{QUERY_COLUMNS}, waiting_for, stage, progress, waves, repeated_seconds")),
         "history" => Some(QUERY_COLUMNS.into()),
         _ => None,
     }

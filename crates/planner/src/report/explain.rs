@@ -289,7 +289,7 @@ impl<'a> Explainer<'a> {
                     Source::Changes(_, Changes { rows: ChangedRows::Deleted, .. }) => "the deleted rows of ",
                     Source::Changes(_, Changes { rows: ChangedRows::Earlier, .. }) => "the earlier version of ",
                     Source::Whole(_) => "all of narrow ",
-                    Source::Table(_) | Source::Files(_) => "",
+                    Source::Table(_) | Source::Files(_) | Source::Kept(_) => "",
                 };
                 format!("Scan {rows}{name}{}{}", filter.unwrap_or_default(), shards.unwrap_or_default())
             }

@@ -128,6 +128,12 @@ impl Knowledge {
         self.held.iter().rev().find(|it| it.0 == origin).map(|it| &it.1)
     }
 
+    /// The results that are read from the nodes that hold them.
+    pub fn readable(&self) -> impl Iterator<Item = HeldId> {
+        let is_held = |it: &&Held| matches!(&it.candidate.step, Step::Source(it, _) if matches!(**it, Operator::Held { .. }));
+        self.held.iter().map(|it| &it.1).filter(is_held).map(|it| it.id)
+    }
+
     /// Takes a shared result over from the planner that has held it.
     pub fn inherit(&mut self, index: usize, held: Held) {
         self.held.push((Origin::Shared(index), held));

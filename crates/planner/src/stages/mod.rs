@@ -2,6 +2,7 @@
 
 mod dropped;
 mod enough;
+mod for_steps;
 pub mod held;
 pub mod learned;
 mod needs;
@@ -55,7 +56,7 @@ use crate::{
 };
 
 /// Passing over a row in a scan, as against handling it in an operator.
-const SCANNED_ROW: f64 = 0.25;
+pub const SCANNED_ROW: f64 = 0.25;
 
 /// Plans one attempt at a query, a stage at a time.
 pub struct Planner {
@@ -290,6 +291,10 @@ impl Planner {
             order.clone_from(last_order);
         }
         (round.measurements, round.profile) = (measurements, profile);
+    }
+
+    pub fn writes(&self) -> bool {
+        matches!(self.goal, Goal::Write(_))
     }
 
     /// Lets EXPLAIN name a technique that the caller has applied.

@@ -88,7 +88,7 @@ impl Simulator {
                     Source::Changes(table, changes) => {
                         (self.tables[&table].0.clone(), self.changes(table, changes.rows))
                     }
-                    Source::Files(_) => unimplemented!(),
+                    Source::Files(_) | Source::Kept(_) => unimplemented!(),
                 };
                 let is_read = |(shard, owner)| {
                     matches!(scan.source, Source::Whole(_))
@@ -184,6 +184,7 @@ impl Simulator {
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),
             Operator::Union => literal((0..plan.inputs.len()).flat_map(|at| input(at).rows).collect()),
             Operator::Series(_) | Operator::Input | Operator::Unnest(_) => unimplemented!(),
+            Operator::ShardStamp(_) | Operator::Frames(_) => unimplemented!(),
         };
         rows.project(&plan.columns)
     }

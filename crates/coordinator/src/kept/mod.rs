@@ -1,0 +1,267 @@
+//! A long statement keeps its finished work, so that the next attempt goes on where a failed one has stopped.
+//!
+//! Its stages run as steps, and those in waves (`planner::steps`). Each wave is an ordinary run with its own proof. What it
+//! has made counts only once it has finished, and is then recorded here at once. So an attempt may be dropped at any moment.
+//!
+//! This file has the loop and its I/O. `stage` is the record of one stage, and `waves` divides a step's splits.
+
+mod results;
+mod stage;
+mod waves;
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use executor::{Attempt, Ended, Finished};
+use futures::future::BoxFuture;
+use model::{
+    Error, NodeId, Result, SqlState,
+    plan::{Job, Nodes, Profile, Stage},
+};
+use planner::{
+    Planner, Settings,
+    steps::{Cutter, End, Keeping, Step},
+};
+use timeouts::Deadline;
+use tokio::{
+    sync::{Mutex, OwnedMutexGuard},
+    time::Instant,
+};
+
+use self::{
+    results::Results,
+    stage::{Steps, Watching},
+};
+use crate::{Run, stages::is_overflow};
+
+/// A statement is long if each worker of a node is to handle this many rows, which takes a core about two seconds.
+const LONG_ROWS: f64 = 16e6;
+
+/// The least that a worker handles in a step or a wave. Beside that, the messages that start and end a run cost little.
+const STEP_ROWS: f64 = 1e6;
+
+/// A statement that has lost this much to failures is long, whatever was expected of it.
+const MUCH_LOST: Duration = Duration::from_secs(2);
+
+/// One result may be expected to take this part of a node's spill space. It has two copies, and another is read meanwhile.
+const SPILL_SPACE_DIVISOR: f64 = 8.0;
+
+/// What a statement has kept, from one attempt to the next.
+#[derive(Default)]
+pub(crate) struct Keeper {
+    /// The attempt that is running has the lock.
+    work: Option<Arc<Mutex<LongQuery>>>,
+    /// Keeping has not worked for this query.
+    is_given_up: bool,
+    /// The latest attempt has failed only because its kept work was of no use.
+    starts_again: bool,
+}
+
+pub(crate) struct LongQuery {
+    /// It plans for the nodes of the attempt that made it. Its stages are cut into steps that run on any.
+    pub planner: Planner,
+    settings: Settings,
+    cutter: Cutter,
+    step_rows: f64,
+    results: Results,
+    stage: Steps,
+    /// As in `Step::rows`: of the stages before this one, and of this one and all later.
+    earlier_rows: f64,
+    later_rows: f64,
+}
+
+impl Run {
+    /// Before and after each of a statement's queries, since nothing is kept from one for the next.
+    pub(crate) fn keep_nothing(&mut self) {
+        self.keeper = Keeper::default();
+        self.scope.tracker.nothing_is_at_stake();
+    }
+
+    /// Says whether the attempt that has just failed is to be repeated from nothing, with no node to blame.
+    pub(crate) fn gives_up_kept_work(&mut self) -> bool {
+        std::mem::take(&mut self.keeper.starts_again)
+    }
+
+    /// What earlier attempts have kept, unless the query is now to be run in another way.
+    pub(crate) fn kept_work(&mut self) -> Option<OwnedMutexGuard<LongQuery>> {
+        let work = self.keeper.work.clone()?.try_lock_owned().ok().filter(|work| {
+            work.settings == self.scope.settings
+                && !self.lacks_files
+                && (work.planner.derived_used().is_empty() || !self.derived.are_given_up)
+                && !work.stage.needs_held_results()
+        });
+        if work.is_none() {
+            self.forget_kept_work();
+        }
+        work
+    }
+
+    fn forget_kept_work(&mut self) {
+        self.keeper.work = None;
+        self.scope.tracker.kept_work_is_lost();
+    }
+
+    /// If the statement is long: the steps of the stage that `planner` has last given out. `kept_from` takes them.
+    pub(crate) fn cut_if_long(&mut self, planner: &Planner, stage: &Stage) -> Result<Option<(Cutter, Vec<Step>)>> {
+        let is_wanted = match self.scope.settings.keeping {
+            Keeping::Auto => !self.ticket.holds(catalog::Class::Short) || self.scope.tracker.repeated() >= MUCH_LOST,
+            keeping => keeping == Keeping::Always,
+        };
+        if !is_wanted || self.keeper.is_given_up || self.lacks_files || self.part.is_some() {
+            return Ok(None);
+        }
+        let Some(rows) = self.scope.watched(|| Ok(planner.keepable_rows(stage)))? else { return Ok(None) };
+        let is_long = rows >= LONG_ROWS * self.scope.node.workers as f64 || self.scope.tracker.repeated() >= MUCH_LOST;
+        if self.scope.settings.keeping == Keeping::Auto && (!is_long || self.view.snapshot.members().len() < 3) {
+            return Ok(None);
+        }
+        let room_bytes = self.scope.node.governor.spill_quota_bytes() as f64 / SPILL_SPACE_DIVISOR;
+        let mut cutter = Cutter::new(self.step_rows(rows), room_bytes);
+        match self.scope.watched(|| cutter.cut(planner, stage)) {
+            Err(error) if error.state == SqlState::INTERNAL_ERROR => {
+                tracing::info!(query = %self.id, ?error.detail, "a stage cannot be cut into steps");
+                Ok(None)
+            }
+            steps => Ok(Some((cutter, steps?))),
+        }
+    }
+
+    /// Of a statement that is expected to handle so many `rows` on each node.
+    fn step_rows(&self, rows: f64) -> f64 {
+        match self.scope.settings.keeping {
+            Keeping::Always => 0.0,
+            _ => (STEP_ROWS * self.scope.node.workers as f64).min(rows * STEP_ROWS / LONG_ROWS),
+        }
+    }
+
+    pub(crate) fn kept_from(
+        &mut self,
+        planner: Planner,
+        stage: &Stage,
+        (cutter, steps): (Cutter, Vec<Step>),
+    ) -> Result<OwnedMutexGuard<LongQuery>> {
+        let later_rows = planner.keepable_rows(stage).unwrap_or(0.0);
+        let work = LongQuery {
+            planner,
+            settings: self.scope.settings,
+            cutter,
+            step_rows: self.step_rows(later_rows),
+            results: Results::new(self.scope.node.executor.leases(self.id)),
+            stage: Steps::new(stage, steps),
+            earlier_rows: 0.0,
+            later_rows,
+        };
+        self.keeper.work.insert(Arc::new(Mutex::new(work))).clone().try_lock_owned().map_err(Error::internal)
+    }
+
+    /// Runs what is left of the query. It is boxed, so that the futures of short statements stay small.
+    pub(crate) fn run_kept(
+        &mut self,
+        mut work: OwnedMutexGuard<LongQuery>,
+        attempt: Attempt,
+    ) -> BoxFuture<'_, Result<Finished>> {
+        Box::pin(async move { self.run_steps(&mut work, attempt).await.inspect_err(|error| self.failed(&work, error)) })
+    }
+
+    fn failed(&mut self, work: &LongQuery, error: &Error) {
+        self.doubts_overflow = is_overflow(error) && work.planner.may_overflow_early();
+        let lacks_room = matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES);
+        if lacks_room && !error.is_bad_replica && work.results.take_room() {
+            (self.keeper.starts_again, self.keeper.is_given_up) = (true, true);
+        }
+        if self.keeper.starts_again {
+            tracing::warn!(query = %self.id, %error, ?error.detail, "a statement gives up its kept work");
+            self.forget_kept_work();
+        }
+    }
+
+    /// Marks an error that only says that the kept work is of no use. Any other is the statement's.
+    fn in_vain(&mut self, error: Error) -> Error {
+        self.keeper.starts_again = error.state == SqlState::INTERNAL_ERROR;
+        error
+    }
+
+    async fn run_steps(&mut self, work: &mut LongQuery, mut attempt: Attempt) -> Result<Finished> {
+        let (mut late, started) = (BTreeSet::new(), Instant::now());
+        self.take_over(work, &mut attempt).await?;
+        loop {
+            self.scope.tracker.stage_starts(memory::interruptible(|| work.planner.outline())?);
+            while !work.stage.has_ended() {
+                late.extend(self.run_wave(work, &mut attempt).await?);
+                work.results.retain(work.cutter.held_results().chain(work.stage.reads()), self.totals.attempts);
+            }
+            let (mut finished, is_stopped) = work.stage.take_outcome();
+            self.stage_ends(&finished.measurements, &finished.profile, is_stopped);
+            let (measurements, profile) = (std::mem::take(&mut finished.measurements), finished.profile.clone());
+            if is_stopped { work.planner.stopped(profile) } else { work.planner.ran(measurements, profile) }
+            let Some(stage) = self.scope.watched(|| work.planner.next_stage())? else {
+                self.query_ends(&work.planner, late, started.elapsed());
+                return Ok(finished);
+            };
+            let steps = self.scope.watched(|| work.cutter.cut(&work.planner, &stage));
+            self.keeper.is_given_up = steps.is_err();
+            work.earlier_rows += work.stage.done_rows();
+            work.later_rows = work.planner.keepable_rows(&stage).unwrap_or(0.0);
+            work.stage = Steps::new(&stage, steps.map_err(|error| self.in_vain(error))?);
+        }
+    }
+
+    /// Brings what earlier attempts have kept to the nodes of this one.
+    async fn take_over(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<()> {
+        let assignment = attempt.assignment();
+        let fitted = self.scope.watched(|| work.stage.fit(&work.planner, &assignment));
+        fitted.map_err(|error| self.in_vain(error))?;
+        let snapshot = self.view.snapshot.clone();
+        let domain = |node: NodeId| snapshot.member(node).map(|member| member.domain.clone());
+        let mended = work.results.mend(attempt, self.totals.attempts, domain).await?;
+        let lost = || self.in_vain(Error::internal("both copies of a kept result are lost"));
+        work.stage.charge(&mended.ok_or_else(lost)?);
+        Ok(())
+    }
+
+    /// Runs the next wave of the stage's next step, and records it. Gives the nodes that were late for no reason.
+    async fn run_wave(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<BTreeSet<NodeId>> {
+        let LongQuery { planner, results, stage, .. } = work;
+        let assignment = attempt.assignment();
+        let Some(wave) = stage.next_wave(&assignment, work.step_rows, self.scope.tracker.repeated(), results) else {
+            return Ok(BTreeSet::new());
+        };
+        let all_rows = (work.earlier_rows + work.later_rows.max(stage.all_rows())).max(1.0);
+        self.scope.tracker.wave_starts((work.earlier_rows + stage.done_rows()) / all_rows, wave.rows / all_rows);
+
+        let (step, layer) = (stage.step(), results.next_layer(self.totals.attempts));
+        let plan = memory::interruptible(|| results.plan_of(step, wave.splits.as_deref()))??;
+        let job = match &step.end {
+            End::Keep(kept, _) | End::Adopt(kept) => {
+                executor::kept::keeping(plan, step.nodes.clone(), layer, kept.place.clone())
+            }
+            End::Measure(hold) => stage.measuring(hold, plan, results),
+            End::Sink(sink) => Job { plan, nodes: step.nodes.clone(), sink: sink.clone() },
+        };
+        let is_even = wave.is_even && job.nodes == Nodes::Owners;
+        let run = Stage { jobs: vec![job] };
+        let mut judge = Watching { planner, scope: &self.scope, stage, wave: &wave, owners: assignment.owners().len() };
+        match attempt.run_judged(&run, &mut judge).await? {
+            Ended::Finished(mut finished) => {
+                let late = std::mem::take(&mut finished.late);
+                stage.record(&wave, layer, *finished, results, assignment.owners().len())?;
+                self.scope.tracker.wave_is_kept();
+                Deadline::current().progress();
+                Ok(if is_even && !crate::run::uses_files(&run) { late } else { BTreeSet::new() })
+            }
+            Ended::Stopped((), profile) => {
+                stage.add_profile(&profile);
+                Ok(BTreeSet::new())
+            }
+        }
+    }
+}
+
+/// All of a run's costs but for those of its operators' own work.
+fn add_overheads(total: &mut Profile, run: &Profile) {
+    total.run = run.run;
+    total.nodes = total.nodes.max(run.nodes);
+    total.sink_cpu += run.sink_cpu;
+    total.control_bytes += run.control_bytes;
+    total.spilled_bytes += run.spilled_bytes;
+    total.elapsed += run.elapsed;
+}
