@@ -43,6 +43,7 @@ impl Command {
             Self::Drain(_) | Self::Draw { .. } => V2,
             Self::BeginWrites(_) => V3,
             Self::DrawWithOffset { .. } => ClusterVersion::V5,
+            Self::KeepReadable(_) => ClusterVersion::V7,
         }
     }
 }
@@ -129,6 +130,7 @@ impl Premise {
             Self::NotDropped(_) | Self::SameUsers(_) => V3,
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
+            Self::NothingQuotes(_) => ClusterVersion::V7,
         }
     }
 }

@@ -12,10 +12,7 @@ mod dependents;
 mod failover;
 mod kept;
 mod keys;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
+mod listings;
 mod materialized;
 mod narrow;
 mod node;

@@ -32,5 +32,5 @@ pub use deal::{Dealer, Dealt};
 pub use message::Payload;
 pub use node::Exchanges;
 pub use piggyback::{CountingTree, Deliveries};
-pub use rule::Copies;
+pub use rule::{Copies, hot_rows};
 pub use sent::{RowCounts, Sent};

@@ -199,7 +199,8 @@ impl Campaign {
             let without = dice.pick(&["none", "none", "local_copies", rivals[0], rivals[1]]);
             let stops = dice.pick(&["off", "off", "on"]);
             let node = dice.below(self.clusters[cluster].len());
-            let keeps = if (first + node + at).is_multiple_of(3) { "always" } else { "on" };
+            let always_keeps = self.settings.iter().any(|it| it == "shardline.keep_work=always");
+            let keeps = if always_keeps || (first + node + at).is_multiple_of(3) { "always" } else { "on" };
             let settings = format!(
                 "SET shardline.join_strategy = {strategy}; SET shardline.adaptive = {adaptive}; \
                  SET shardline.estimate_scale = {scale}; SET shardline.size_scale = {size}; \

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{HeldId, NodeId, Type};
+use crate::{HeldId, NodeId, Type, plan::Hot};
 
 /// A kept result, as a scan names it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub enum Place {
     ByKey(Vec<Vec<(usize, bool)>>),
     /// The one that `Operator::ShardStamp` has put in this column.
     ByStamp(usize),
+    /// As `ByKey`, but for the rows of hot keys. Those that stay may be anywhere. Those that are copied are in every shard,
+    /// and a node that reads several shards at once gets them once.
+    ByKeyUnlessHot(Vec<Vec<(usize, bool)>>, Hot),
 }
 
 /// Names the frames that one run has stored. Those of a run that did not finish are never read.

@@ -19,7 +19,7 @@ use model::{
     plan::{Exceptions, Exchange, Fetch, Hop, Hot, Job, Join, Operator, Plan, Route, Scan, Side, Sink, Source, Stage},
 };
 
-pub use self::steps::is_stable;
+pub use self::steps::{hot_keys_of, is_stable, pads_copies};
 use crate::{
     Context, Goal,
     prepare::{conditions::hashes_as, tree::window_reads},
@@ -222,7 +222,8 @@ impl Validator {
             }
             Operator::ShardStamp(stamp) => {
                 rows.stamp = Some(*stamp);
-                matches!(&plan.inputs[0].operator, Operator::Scan(it) if !matches!(it.source, Source::Files(_))) && !replicated
+                matches!(&plan.inputs[0].operator, Operator::Scan(it) if !matches!(it.source, Source::Files(_)))
+                    && !replicated
             }
             Operator::Filter(condition) => !(replicated && is_volatile(condition)),
             Operator::Map(exprs) => {

@@ -2,8 +2,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use expression::TimeZone;
 use model::{Error, PUBLIC, Result, SYSTEM_SCHEMAS, SqlState, role::RoleId};
-use planner::steps::Keeping;
 use planner::JoinStrategy;
+use planner::steps::Keeping;
 
 /// Every session keeps its settings. Every name in every statement is also looked for in each schema of the search path.
 const MAX_VALUE_BYTES: usize = 2048;

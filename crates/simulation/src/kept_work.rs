@@ -31,12 +31,14 @@ struct Scene {
 fn scene(number: u64) -> Scene {
     let sum = "SELECT count(*), count(DISTINCT id), sum(id * qty), min(region), count(region) FROM result";
     let copy = "DROP TABLE IF EXISTS result; CREATE TABLE result AS SELECT id, code AS region, qty FROM items DISTRIBUTED BY (id)";
-    let (before, statement, after) = match number % 5 {
+    let (before, statement, after) = match number % 6 {
         0 => {
             let groups = format!("SELECT region, qty, count(DISTINCT id % 50) AS n FROM ({JOINED}) j GROUP BY 1, 2");
             ("SELECT", format!("SELECT region, sum(n * qty) FROM ({groups}) g GROUP BY 1 ORDER BY 1"), "SELECT")
         }
-        1 => ("DROP TABLE IF EXISTS result", format!("CREATE TABLE result AS {JOINED} DISTRIBUTED BY (region, id)"), sum),
+        1 => {
+            ("DROP TABLE IF EXISTS result", format!("CREATE TABLE result AS {JOINED} DISTRIBUTED BY (region, id)"), sum)
+        }
         2 => (copy, "UPDATE result r SET qty = qty + o.customer FROM orders o WHERE o.code = r.region".into(), sum),
         3 => {
             let source = format!("SELECT id + 1500 AS id, region, qty FROM ({JOINED}) j");
@@ -44,9 +46,18 @@ fn scene(number: u64) -> Scene {
                 WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.region, s.qty)";
             (copy, format!("MERGE INTO result r USING ({source}) s ON s.id = r.id {actions}"), sum)
         }
+        // A third of the items have one code, so its order is copied to them.
+        4 => {
+            let join = "SELECT s.id, o.customer FROM skewed s LEFT JOIN orders o ON o.code = s.code";
+            let skewed = "DROP TABLE IF EXISTS skewed; CREATE TABLE skewed AS
+                SELECT id, CASE WHEN id % 3 = 0 THEN 'order 7' ELSE code END AS code FROM items DISTRIBUTED BY (id); ANALYZE skewed";
+            let sums = format!("SELECT count(*), count(DISTINCT id), sum(id * customer) FROM ({join}) j");
+            (skewed, format!("SET shardline.join_strategy = shuffle; {sums}"), "SELECT")
+        }
         // Each row finds its own number again only if no reader has got another draw, or another tie.
         _ => {
-            let drawn = "SELECT id, random() AS r, row_number() OVER (PARTITION BY qty ORDER BY code IS NULL) AS n FROM items";
+            let drawn =
+                "SELECT id, random() AS r, row_number() OVER (PARTITION BY qty ORDER BY code IS NULL) AS n FROM items";
             let again = "SELECT count(*) FROM d a JOIN d b ON a.r = b.r AND a.n = b.n AND a.id = b.id";
             ("SELECT", format!("WITH d AS ({drawn}) {again}"), "SELECT")
         }
@@ -119,7 +130,7 @@ fn assert_little_is_repeated(calm: &Ran, runs: &[Ran]) {
 
 #[test]
 fn a_node_dies_at_every_step_and_the_statement_goes_on_from_there() {
-    Runner::new(0..5).expect_no_failure(|seed, root| {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 6);
         let (calm, runs) = kill_at_every_step(&mut cluster, &scene(seed), |moment| vec![2 + moment as usize % 5]);
         assert_little_is_repeated(&calm, &runs);
@@ -138,7 +149,7 @@ fn a_whole_failure_domain_dies_at_every_step() {
 /// They may have had both copies of a frame, and then all is computed again.
 #[test]
 fn two_nodes_of_different_domains_die_together_at_every_step() {
-    Runner::new(4..6).expect_no_failure(|seed, root| {
+    Runner::new(5..7).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 7);
         kill_at_every_step(&mut cluster, &scene(seed), |moment| vec![2 + moment as usize % 5, 7]);
     });
@@ -147,7 +158,7 @@ fn two_nodes_of_different_domains_die_together_at_every_step() {
 /// Each node comes back without its frames, so the statement ends only if their copies are made anew in between.
 #[test]
 fn a_statement_ends_although_nodes_restart_in_turn_far_more_often_than_it_takes() {
-    Runner::new(0..5).expect_no_failure(|seed, root| {
+    Runner::new(0..6).expect_no_failure(|seed, root| {
         let (mut cluster, scene) = (Cluster::found(seed, root, 8), scene(seed));
         cluster.network().longest_delay = Duration::from_millis(100);
         let calm = calm(&mut cluster, &scene);

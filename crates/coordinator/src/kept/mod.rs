@@ -31,7 +31,7 @@ use self::{
     results::Results,
     stage::{Steps, Watching},
 };
-use crate::{Run, stages::is_overflow};
+use crate::Run;
 
 /// A statement is long if each worker of a node is to handle this many rows, which takes a core about two seconds.
 const LONG_ROWS: f64 = 16e6;
@@ -39,8 +39,9 @@ const LONG_ROWS: f64 = 16e6;
 /// The least that a worker handles in a step or a wave. Beside that, the messages that start and end a run cost little.
 const STEP_ROWS: f64 = 1e6;
 
-/// A statement that has lost this much to failures is long, whatever was expected of it.
-const MUCH_LOST: Duration = Duration::from_secs(2);
+/// A statement that has lost the first of these times to failures is long if it has work for several steps. After the second
+/// it is long whatever was expected of it. A short one loses the first merely by waiting for a silent node.
+const MUCH_LOST: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30)];
 
 /// One result may be expected to take this part of a node's spill space. It has two copies, and another is read meanwhile.
 const SPILL_SPACE_DIVISOR: f64 = 8.0;
@@ -102,18 +103,9 @@ impl Run {
 
     /// If the statement is long: the steps of the stage that `planner` has last given out. `kept_from` takes them.
     pub(crate) fn cut_if_long(&mut self, planner: &Planner, stage: &Stage) -> Result<Option<(Cutter, Vec<Step>)>> {
-        let is_wanted = match self.scope.settings.keeping {
-            Keeping::Auto => !self.ticket.holds(catalog::Class::Short) || self.scope.tracker.repeated() >= MUCH_LOST,
-            keeping => keeping == Keeping::Always,
-        };
-        if !is_wanted || self.keeper.is_given_up || self.lacks_files || self.part.is_some() {
-            return Ok(None);
-        }
-        let Some(rows) = self.scope.watched(|| Ok(planner.keepable_rows(stage)))? else { return Ok(None) };
-        let is_long = rows >= LONG_ROWS * self.scope.node.workers as f64 || self.scope.tracker.repeated() >= MUCH_LOST;
-        if self.scope.settings.keeping == Keeping::Auto && (!is_long || self.view.snapshot.members().len() < 3) {
-            return Ok(None);
-        }
+        let Some(least_rows) = self.least_rows_to_keep() else { return Ok(None) };
+        let rows = self.scope.watched(|| Ok(planner.keepable_rows(stage)))?;
+        let Some(rows) = rows.filter(|&rows| rows >= least_rows) else { return Ok(None) };
         let room_bytes = self.scope.node.governor.spill_quota_bytes() as f64 / SPILL_SPACE_DIVISOR;
         let mut cutter = Cutter::new(self.step_rows(rows), room_bytes);
         match self.scope.watched(|| cutter.cut(planner, stage)) {
@@ -122,6 +114,22 @@ impl Run {
                 Ok(None)
             }
             steps => Ok(Some((cutter, steps?))),
+        }
+    }
+
+    /// On one node. None if the query is to keep nothing.
+    fn least_rows_to_keep(&self) -> Option<f64> {
+        let (lost, workers) = (self.scope.tracker.repeated(), self.scope.node.workers as f64);
+        match self.scope.settings.keeping {
+            _ if self.keeper.is_given_up || self.lacks_files || self.part.is_some() => None,
+            Keeping::Always => Some(0.0),
+            Keeping::Never => None,
+            // A smaller cluster does not outlive a node.
+            Keeping::Auto if self.view.snapshot.members().len() < 3 => None,
+            Keeping::Auto if lost >= MUCH_LOST[1] => Some(0.0),
+            Keeping::Auto if self.ticket.holds(catalog::Class::Short) => None,
+            Keeping::Auto if lost >= MUCH_LOST[0] => Some(2.0 * STEP_ROWS * workers),
+            Keeping::Auto => Some(LONG_ROWS * workers),
         }
     }
 
@@ -163,7 +171,7 @@ impl Run {
     }
 
     fn failed(&mut self, work: &LongQuery, error: &Error) {
-        self.doubts_overflow = is_overflow(error) && work.planner.may_overflow_early();
+        self.doubts_overflow = work.planner.may_be_early_overflow(error);
         let lacks_room = matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES);
         if lacks_room && !error.is_bad_replica && work.results.take_room() {
             (self.keeper.starts_again, self.keeper.is_given_up) = (true, true);
@@ -192,7 +200,11 @@ impl Run {
             let (mut finished, is_stopped) = work.stage.take_outcome();
             self.stage_ends(&finished.measurements, &finished.profile, is_stopped);
             let (measurements, profile) = (std::mem::take(&mut finished.measurements), finished.profile.clone());
-            if is_stopped { work.planner.stopped(profile) } else { work.planner.ran(measurements, profile) }
+            if is_stopped {
+                work.planner.stopped(profile)
+            } else {
+                work.planner.ran(measurements, profile)
+            }
             let Some(stage) = self.scope.watched(|| work.planner.next_stage())? else {
                 self.query_ends(&work.planner, late, started.elapsed());
                 return Ok(finished);
@@ -245,7 +257,7 @@ impl Run {
                 let late = std::mem::take(&mut finished.late);
                 stage.record(&wave, layer, *finished, results, assignment.owners().len())?;
                 self.scope.tracker.wave_is_kept();
-                Deadline::current().progress();
+                Deadline::current().milestone();
                 Ok(if is_even && !crate::run::uses_files(&run) { late } else { BTreeSet::new() })
             }
             Ended::Stopped((), profile) => {

@@ -102,9 +102,9 @@ impl Results {
         }
         // Without the nodes of one domain, each frame still has a copy. A node that is avoided may hang, so it is asked once.
         let mut sources = Vec::from_iter(self.holders.iter().copied().filter(|node| owners.contains(node)));
-        let left_out = BTreeSet::from_iter(all_holders.into_iter().filter(|it| !sources.contains(it)).map(&domain));
-        let is_one_domain = BTreeSet::from_iter(owners.iter().copied().map(&domain)).len() == 1;
-        let may_lack_frames = left_out.len() > 1 || is_one_domain && self.holders.len() > sources.len();
+        let domains = |nodes: &[NodeId]| BTreeSet::from_iter(nodes.iter().copied().map(&domain)).len();
+        let left_out = Vec::from_iter(all_holders.iter().copied().filter(|it| !sources.contains(it)));
+        let may_lack_frames = domains(&left_out) > 1 || left_out.len() > 1 && domains(&all_holders) == 1;
         if may_lack_frames && !std::mem::replace(&mut self.has_asked_avoided, true) {
             sources.clone_from(&self.holders);
         }

@@ -13,6 +13,7 @@ use model::{
     Batches, Error, NodeId, Result, Type, form,
     hash::{key_hashes, remix},
     kept::{Frames, Place},
+    plan::Hot,
     schema_of,
 };
 
@@ -29,21 +30,22 @@ pub struct Copy<'a> {
 }
 
 impl<'a> Copy<'a> {
-    /// The receiver, the three fields of the label, and the frame.
-    pub const TYPES: [Type; 5] = [Type::BigInt, Type::BigInt, Type::BigInt, Type::BigInt, Type::Bytea];
+    /// The receiver, the four fields of the label, and the frame.
+    pub const TYPES: [Type; 6] = [Type::BigInt, Type::BigInt, Type::BigInt, Type::BigInt, Type::BigInt, Type::Bytea];
 
     pub fn all_in(batch: &'a RecordBatch) -> impl Iterator<Item = Self> {
         (0..batch.num_rows()).map(|row| {
             let number = |at: usize| batch.column(at).as_primitive::<Int64Type>().value(row) as u32;
-            let label = Label { shard: number(1), second: NodeId(number(2)), rows: number(3) };
-            Self { label, frame: batch.column(4).as_binary::<i32>().value(row) }
+            let label =
+                Label { shard: number(1), second: NodeId(number(2)), rows: number(3), is_copied: number(4) == 1 };
+            Self { label, frame: batch.column(5).as_binary::<i32>().value(row) }
         })
     }
 
     fn to(&self, receiver: NodeId) -> Result<RecordBatch> {
-        let Label { shard, second, rows } = self.label;
+        let Label { shard, second, rows, is_copied } = self.label;
         let number = |number: u32| Arc::new(Int64Array::from(vec![i64::from(number)])) as ArrayRef;
-        let mut columns = [receiver.0, shard, second.0, rows].map(number).to_vec();
+        let mut columns = [receiver.0, shard, second.0, rows, is_copied.into()].map(number).to_vec();
         columns.push(Arc::new(BinaryArray::from_iter_values([self.frame])));
         Ok(RecordBatch::try_new(schema_of(Self::TYPES), columns)?)
     }
@@ -83,7 +85,7 @@ impl Writer {
 
     fn deal(self: Arc<Self>, mut rows: Batches, place: Place, limit_bytes: usize) -> Batches {
         let (me, shards) = (self.participant.me(), self.participant.assignment.shards().len());
-        let mut dealer = Dealer::new(&self.participant.account, shards, limit_bytes);
+        let mut dealer = Dealer::new(&self.participant.account, shards + 1, limit_bytes);
         let copies = try_stream! {
             let (mut seconds, mut batches, mut has_ended) = (vec![None; shards], me.0 as usize, false);
             while !has_ended {
@@ -98,13 +100,16 @@ impl Writer {
                 };
                 for dealt in is_full.then(|| dealer.take()).transpose()?.into_iter().flatten() {
                     let Dealt { group, rows, frame } = dealt?;
-                    let second = *seconds[group].get_or_insert_with(|| self.second(group as u32, &[me]));
-                    let copy = Copy { label: Label { shard: group as u32, second, rows: rows as u32 }, frame: &frame };
-                    for holder in self.holders(copy.label) {
-                        if holder == me {
-                            self.layer.append(copy.label, &frame)?;
-                        } else {
-                            yield copy.to(holder)?;
+                    let is_copied = group == shards;
+                    for shard in if is_copied { 0..shards as u32 } else { group as u32..group as u32 + 1 } {
+                        let second = *seconds[shard as usize].get_or_insert_with(|| self.second(shard, &[me]));
+                        let copy = Copy { label: Label { shard, second, rows: rows as u32, is_copied }, frame: &frame };
+                        for holder in self.holders(copy.label) {
+                            if holder == me {
+                                self.layer.append(copy.label, &frame)?;
+                            } else {
+                                yield copy.to(holder)?;
+                            }
                         }
                     }
                 }
@@ -139,14 +144,19 @@ impl Writer {
         copies.boxed()
     }
 
+    /// Rows that go to every shard get the position after the last.
     fn shards_of(&self, batch: &RecordBatch, place: &Place, near: u32) -> Result<Vec<u32>> {
         let assignment = &self.participant.assignment;
         match place {
             Place::Anywhere => Ok(vec![near; batch.num_rows()]),
-            Place::ByKey(parts) => {
+            Place::ByKey(parts) | Place::ByKeyUnlessHot(parts, _) => {
                 let key = Vec::from_iter(parts.iter().map(|part| form::flatten(batch.column(part[0].0))));
                 let hashes = key_hashes(&key, batch.num_rows());
                 let mut shards = Vec::from_iter(hashes.iter().map(|&hash| assignment.position_of(hash) as u32));
+                if let Place::ByKeyUnlessHot(_, how @ (Hot::Stay(hot) | Hot::Copied(hot))) = place {
+                    let shard = if let Hot::Stay(_) = how { near } else { assignment.shards().len() as u32 };
+                    exchange::hot_rows(&hashes, hot).for_each(|(row, _)| shards[row] = shard);
+                }
                 for nulls in key.iter().zip(parts).filter(|(_, part)| !part[0].1).filter_map(|it| it.0.nulls()) {
                     (!nulls.inner()).set_indices().for_each(|row| shards[row] = near);
                 }

@@ -13,7 +13,7 @@ use model::{
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
-use super::store::{self, Stored};
+use super::store::{self, Label, Stored};
 use crate::{
     participant::Participant,
     pipeline::{Pipelines, with_column},
@@ -35,7 +35,8 @@ pub fn read(
         if shards.iter().any(|&shard| layer.owner_of(shard) != participant.me()) {
             return Err(Error::internal("a kept shard is read away from its owner"));
         }
-        frames.extend(layer.frames(|label| shards.binary_search(&label.shard).is_ok()));
+        let is_read = |label: Label| shards.binary_search(&label.shard).is_ok_and(|at| at == 0 || !label.is_copied);
+        frames.extend(layer.frames(is_read));
     }
     let position = |column: &Column| read.iter().find(|it| it.1 == *column).map(|it| it.0);
     let picked = delivered.iter().map(position).collect::<Option<Vec<_>>>();
@@ -45,7 +46,8 @@ pub fn read(
     let workers = participant.node.workers_per_operator;
     let worker = |_| {
         let (unread, schema, picked) = (unread.clone(), schema.clone(), picked.clone());
-        let decode = move |stored: Stored| Ok(exchange::decode_in_any_form(&stored.read()?, &schema)?.project(&picked)?);
+        let decode =
+            move |stored: Stored| Ok(exchange::decode_in_any_form(&stored.read()?, &schema)?.project(&picked)?);
         let yielding = async |batch: Result<RecordBatch>| {
             memory::yield_if_due().await;
             batch

@@ -44,6 +44,8 @@ pub struct Label {
     /// The holder of the second copy.
     pub second: NodeId,
     pub rows: u32,
+    /// Whether every shard has this frame.
+    pub is_copied: bool,
 }
 
 #[derive(Clone)]

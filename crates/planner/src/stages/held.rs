@@ -130,7 +130,8 @@ impl Knowledge {
 
     /// The results that are read from the nodes that hold them.
     pub fn readable(&self) -> impl Iterator<Item = HeldId> {
-        let is_held = |it: &&Held| matches!(&it.candidate.step, Step::Source(it, _) if matches!(**it, Operator::Held { .. }));
+        let is_held =
+            |it: &&Held| matches!(&it.candidate.step, Step::Source(it, _) if matches!(**it, Operator::Held { .. }));
         self.held.iter().map(|it| &it.1).filter(is_held).map(|it| it.id)
     }
 

@@ -9,14 +9,17 @@ use itertools::Itertools;
 use model::{
     Column, Error, HeldId, Result,
     kept::{Kept, Place},
-    plan::{Hold, Job, Nodes, Operator, Plan, Route, Sink, Source, Stage},
+    plan::{Exceptions, Hold, Hot, Job, Nodes, Operator, Plan, Route, Sink, Source, Stage},
 };
 
 use super::{
     Cutter, End, Held, Step, Waves,
     tree::{Node, Planter, Size},
 };
-use crate::{Planner, validate::is_stable};
+use crate::{
+    Planner,
+    validate::{hot_keys_of, is_stable, pads_copies},
+};
 
 /// Writing a row to its replicas, as against handling it in an operator.
 pub const WRITTEN_ROW: f64 = 3.0;
@@ -33,7 +36,14 @@ const MOST_ADDED_BY_LOOKUPS: f64 = 0.1;
 const BUILT_ROW: f64 = 2.0;
 
 pub fn steps(cutter: &mut Cutter, planner: &Planner, stage: &Stage, live: &[HeldId]) -> Result<Vec<Step>> {
-    let mut cutting = Cutting { cutter, planner, steps: Vec::new(), moved: BTreeMap::new(), pieces: HashMap::new() };
+    let mut cutting = Cutting {
+        cutter,
+        planner,
+        steps: Vec::new(),
+        moved: BTreeMap::new(),
+        pieces: HashMap::new(),
+        padded: Vec::new(),
+    };
     live.iter().try_for_each(|&id| cutting.adopt(id))?;
     let mut sizes = Vec::new();
     planner.job_plans().for_each(|plan| Size::list(planner, plan, &mut sizes));
@@ -59,6 +69,8 @@ struct Cutting<'a> {
     moved: BTreeMap<HeldId, Kept>,
     /// The columns of the job that name nodes, each with the number of operators that make it.
     pieces: HashMap<Column, usize>,
+    /// The numbers of the exchanges below joins that pad copied rows.
+    padded: Vec<usize>,
 }
 
 /// What the operators above a node make of its rows.
@@ -108,6 +120,11 @@ impl Cutting<'_> {
             self.stamp_shards(&mut top);
         }
         self.pieces = self.pieces_in(&top);
+        top.walk(&mut |node| {
+            if pads_copies(&node.operator, node.inputs.first().and_then(|left| hot_keys_of(&left.operator))) {
+                self.padded.extend(node.inputs.iter().map(|input| input.number));
+            }
+        });
         match &job.sink {
             Sink::Hold(hold) if !hold.is_sample => self.hold(hold, top, nodes),
             sink => {
@@ -149,11 +166,11 @@ impl Cutting<'_> {
         }
         let is_moved = node.exchange().is_some();
         node.inputs.iter_mut().try_for_each(|input| self.read_kept(input, is_moved))?;
-        if let Some((key, nulls_stay)) = node.shuffle()
+        if let Some((key, &Exceptions { nulls_stay, hot: Hot::None, .. })) = node.shuffle()
             && let Some((kept, columns)) = node.inputs[0].kept()
             && is_placed_by(kept, columns, key, nulls_stay)
         {
-            *node = Node::scan(kept.clone(), columns.to_vec(), node);
+            node.operator = Operator::Map(Vec::new());
         }
         Ok(())
     }
@@ -233,7 +250,14 @@ impl Cutting<'_> {
         let exchange = node.exchange()?;
         let place = match exchange.route {
             Route::ToNode(stamp) => Place::ByStamp(node.columns.iter().position(|&it| it == stamp)?),
-            _ => node.shuffle().and_then(|(key, nulls_stay)| by_key(&node.columns, key, nulls_stay))?,
+            _ => {
+                let (key, Exceptions { nulls_stay, hot, .. }) = node.shuffle()?;
+                match by_key(&node.columns, key, *nulls_stay)? {
+                    _ if self.padded.contains(&node.number) => return None,
+                    Place::ByKey(parts) if *hot != Hot::None => Place::ByKeyUnlessHot(parts, hot.clone()),
+                    place => place,
+                }
+            }
         };
         // One node would have to store a copy of all of them.
         let is_from_one = exchange.senders != Nodes::Owners && node.size.work > self.cutter.step_rows.max(1e5);

@@ -3,7 +3,7 @@
 use model::{
     Column, ExchangeId, Expr, HeldId,
     kept::Kept,
-    plan::{Exceptions, Exchange, Hop, Hot, Nodes, Operator, Plan, Route, Scan, Source},
+    plan::{Exceptions, Exchange, Hop, Nodes, Operator, Plan, Route, Scan, Source},
 };
 
 use super::Origin;
@@ -136,11 +136,10 @@ impl Node {
         self.exchange().is_some_and(|it| matches!(it.exceptions.hop, Hop::First { .. }))
     }
 
-    /// If it brings each row to the owner of its key: that key, and whether rows with NULLs stay.
-    pub fn shuffle(&self) -> Option<(&[Column], bool)> {
+    /// If it brings each row to the owner of its key: that key, and the exceptions.
+    pub fn shuffle(&self) -> Option<(&[Column], &Exceptions)> {
         let Exchange { route: Route::ToShards(key), exceptions, receivers, .. } = self.exchange()? else { return None };
-        let is_plain = exceptions.hot == Hot::None && !self.is_first_hop() && *receivers == Nodes::Owners;
-        is_plain.then_some((key, exceptions.nulls_stay))
+        (!self.is_first_hop() && *receivers == Nodes::Owners).then_some((key, exceptions))
     }
 
     pub fn kept(&self) -> Option<(&Kept, &[(usize, Column)])> {

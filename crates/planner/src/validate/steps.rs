@@ -6,7 +6,8 @@ use expression::is_volatile;
 use model::{
     Assignment, Column, Distribution, HeldId, NodeId, Result,
     kept::{Kept, Place},
-    plan::{Exchange, Hop, Job, Nodes, Operator, Plan, Route, Scan, Sink, Source, Stage},
+    logical::JoinKind,
+    plan::{Exchange, Hop, Hot, Job, Nodes, Operator, Plan, Route, Scan, Sink, Source, Stage},
 };
 
 use super::{Part, Rows, Validator, invalid, require};
@@ -24,6 +25,17 @@ impl Validator {
             _ => {}
         });
         require(stamps != [true; 2], "a shard's number would be taken for a node's")?;
+        let mut pads_hot_keys = false;
+        step.plan.walk(&mut |plan| {
+            let is_hot = |input: &Plan| match &input.operator {
+                Operator::Scan(Scan { source: Source::Kept(it), .. }) => matches!(it.place, Place::ByKeyUnlessHot(..)),
+                _ => false,
+            };
+            let hot = |input: &Plan| hot_keys_of(&input.operator).cloned();
+            pads_hot_keys |=
+                plan.inputs.iter().any(is_hot) && pads_copies(&plan.operator, hot(&plan.inputs[0]).as_ref());
+        });
+        require(!pads_hot_keys, "a kept row of a hot key could be padded in many shards")?;
         match &step.end {
             End::Adopt(_) | End::Measure(_) => Ok(()),
             _ => self.on(assignment.clone()).check_end(&step.end, step.plan.clone(), &step.nodes),
@@ -91,11 +103,14 @@ impl Validator {
         let mut rows = Rows::on(self.assignment.owners().iter().copied(), &[]);
         match &kept.place {
             Place::Anywhere => {}
-            Place::ByKey(parts) => {
+            Place::ByKey(parts) | Place::ByKeyUnlessHot(parts, _) => {
                 let named = |&(at, nulls): &(usize, bool)| readers(at).map(move |column| (column, nulls));
                 rows.key = parts.iter().map(|part| part.iter().flat_map(named).collect()).collect();
             }
             Place::ByStamp(at) => rows.stamp = readers(*at).next(),
+        }
+        if let Place::ByKeyUnlessHot(_, hot) = &kept.place {
+            rows.hot = hot.clone();
         }
         (is_enough && scan.splits.is_none() && scan.filter == model::Expr::TRUE).then_some(rows)
     }
@@ -129,6 +144,25 @@ impl Validator {
     pub fn writes_by_shard(&self) -> bool {
         matches!(&self.goal, Goal::Write(table) if matches!(table.distribution, Distribution::Hashed(_)))
     }
+}
+
+/// What has become of the hot keys among the rows that it delivers.
+pub fn hot_keys_of(operator: &Operator) -> Option<&Hot> {
+    match operator {
+        Operator::Exchange(exchange) => Some(&exchange.exceptions.hot).filter(|hot| **hot != Hot::None),
+        Operator::Scan(Scan { source: Source::Kept(kept), .. }) if let Place::ByKeyUnlessHot(_, hot) = &kept.place => {
+            Some(hot)
+        }
+        _ => None,
+    }
+}
+
+/// Whether it is an outer join that preserves the side whose hot rows are copied. That takes a row's own node to decide.
+pub fn pads_copies(operator: &Operator, left: Option<&Hot>) -> bool {
+    let Operator::Join(join) = operator else { return false };
+    left.is_some_and(|left| {
+        join.kind == JoinKind::Full || join.kind == JoinKind::Left && matches!(left, Hot::Copied(_))
+    })
 }
 
 fn position(columns: &[Column], column: Column) -> Option<usize> {
