@@ -148,6 +148,7 @@ async fn write_in_rounds(
         let Some(first) = first else { return Ok(written) };
         if !worked.is_zero() {
             run.scope.tracker.round_is_kept();
+            Deadline::current().milestone();
         }
         let wanted_back = run.wait_for_ticket(0.0, true).await?.wanted_back();
         let mut rest = received.clone().lock_owned().await;
@@ -182,7 +183,6 @@ async fn write_in_rounds(
         let was_repeated = run.totals.attempts > attempts + 1;
         calm_for = if was_repeated { Duration::ZERO } else { calm_for + started.elapsed() };
         has_failed |= was_repeated;
-        Deadline::current().milestone();
         run.ticket.end_round();
     }
 }
