@@ -79,12 +79,14 @@ pub enum Service {
     Fetch,
     /// What nodes tell the adviser, and the jobs on derived tables that it gives them.
     Derived,
+    /// A busy node tells a coordinator how busy it is. Since `ClusterVersion::V7`.
+    Load,
     /// The leases under which a node stores a long statement's kept results.
     Kept,
 }
 
 impl Service {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -96,6 +98,7 @@ impl Service {
         Self::Relay,
         Self::Fetch,
         Self::Derived,
+        Self::Load,
         Self::Kept,
     ];
 
