@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use memory::Account;
-use model::{Result, form};
+use model::{ClusterVersion, Result, form};
 
 use crate::{
     codec,
@@ -44,7 +44,7 @@ impl Dealer {
     }
 
     /// The rows that have been added. Each frame is encoded when it is asked for.
-    pub fn take(&mut self) -> Result<impl Iterator<Item = Result<Dealt>> + Send + use<>> {
+    pub fn take(&mut self, version: ClusterVersion) -> Result<impl Iterator<Item = Result<Dealt>> + Send + use<>> {
         let full = std::mem::replace(&mut self.buffer, Buffer::new(&self.account));
         let sorted = (!full.batches.is_empty()).then(|| full.sort(self.groups)).transpose()?;
         let groups = self.groups;
@@ -54,13 +54,14 @@ impl Dealer {
                 let step = rows.len().div_ceil((rows.len() * sorted.row_bytes / FRAME_ROWS_BYTES).max(1)).max(1);
                 rows.clone().step_by(step).map(move |start| (group, start..rows.end.min(start + step)))
             };
-            let (pieces, mut encoder) = (Vec::from_iter((0..groups).flat_map(cut)), codec::Encoder::new(false));
+            let (pieces, mut encoder) =
+                (Vec::from_iter((0..groups).flat_map(cut)), codec::Encoder::new(version, false));
             pieces.into_iter().map(move |(group, rows)| {
                 // The whole of it moves in here, so that its reservation lasts as long as its rows do.
                 let sorted = &sorted;
                 memory::check_room(rows.len() * sorted.row_bytes)?;
                 let batch = sorted.picker.pick(rows)?;
-                Ok(Dealt { group, rows: batch.num_rows(), frame: encoder.encode_in_any_order(&batch)? })
+                Ok(Dealt { group, rows: batch.num_rows(), frame: encoder.encode(&batch)? })
             })
         }))
     }

@@ -27,7 +27,7 @@ mod sent;
 mod tests;
 
 pub use attempt::Attempt;
-pub use codec::{decode, decode_in_any_form, encode, encode_in_any_order, estimate_bytes};
+pub use codec::{Encoder, decode, decode_in_any_form, encode, encode_in_any_order, estimate_bytes};
 pub use deal::{Dealer, Dealt};
 pub use message::Payload;
 pub use node::Exchanges;

@@ -85,6 +85,7 @@ impl Writer {
 
     fn deal(self: Arc<Self>, mut rows: Batches, place: Place, limit_bytes: usize) -> Batches {
         let (me, shards) = (self.participant.me(), self.participant.assignment.shards().len());
+        let version = self.participant.snapshot.cluster_version();
         let mut dealer = Dealer::new(&self.participant.account, shards + 1, limit_bytes);
         let copies = try_stream! {
             let (mut seconds, mut batches, mut has_ended) = (vec![None; shards], me.0 as usize, false);
@@ -98,7 +99,7 @@ impl Writer {
                     }
                     None => has_ended,
                 };
-                for dealt in is_full.then(|| dealer.take()).transpose()?.into_iter().flatten() {
+                for dealt in is_full.then(|| dealer.take(version)).transpose()?.into_iter().flatten() {
                     let Dealt { group, rows, frame } = dealt?;
                     let is_copied = group == shards;
                     for shard in if is_copied { 0..shards as u32 } else { group as u32..group as u32 + 1 } {
