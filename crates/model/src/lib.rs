@@ -23,6 +23,7 @@ pub mod hash;
 mod ids;
 mod interleave;
 pub mod interrupt;
+pub mod kept;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;

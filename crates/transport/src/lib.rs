@@ -81,10 +81,12 @@ pub enum Service {
     Derived,
     /// A busy node tells a coordinator how busy it is. Since `ClusterVersion::V7`.
     Load,
+    /// The leases under which a node stores a long statement's kept results.
+    Kept,
 }
 
 impl Service {
-    const ALL: [Self; 12] = [
+    const ALL: [Self; 13] = [
         Self::Raft,
         Self::Catalog,
         Self::Join,
@@ -97,6 +99,7 @@ impl Service {
         Self::Fetch,
         Self::Derived,
         Self::Load,
+        Self::Kept,
     ];
 
     fn is_urgent(self) -> bool {

@@ -5,6 +5,7 @@ use std::{collections::HashMap, sync::Arc};
 use model::{
     Column, ColumnId, Distribution, ExchangeId, Expr, Function, NodeId, ShardId, SortKey, Table, TableColumn, TableId,
     Type, Value,
+    kept::{Kept, Place},
     logical::JoinKind,
     plan::{
         Aggregation, Exceptions, Exchange, Hot, Job, Join, JoinKey, Nodes, Operator, Plan, Ranges, Route, Scan, Side,
@@ -13,7 +14,11 @@ use model::{
 };
 
 use super::context;
-use crate::{Goal, validate::Validator};
+use crate::{
+    Goal,
+    steps::{End, Origin, Step, Waves},
+    validate::Validator,
+};
 
 const BY_FIRST: TableId = TableId(0);
 const BY_BOTH: TableId = TableId(1);
@@ -310,4 +315,81 @@ fn packed_rows_are_sorted_as_they_were_cut_and_their_frames_by_position() {
     assert!(!sorted(by_ranges(), 1, Some(7)));
     assert!(!sorted(by_ranges(), 0, None));
     assert!(!sorted(Route::ToShards(vec![column(0)]), 0, Some(7)));
+}
+
+fn kept_in(place: Place, top: Option<u64>) -> Kept {
+    Kept { id: 1, types: vec![Type::BigInt; 2], place, top, layers: vec![] }
+}
+
+fn kept_scan(first: u32, place: Place, top: Option<u64>) -> Plan {
+    let mut plan = scan(BY_FIRST, first);
+    if let Operator::Scan(scan) = &mut plan.operator {
+        scan.source = Source::Kept(Box::new(kept_in(place, top)));
+    }
+    plan
+}
+
+/// Whether the plan is right as a step, and whether it is in waves that divide all scans of `BY_FIRST` but the broadcast ones.
+fn proofs_of_step(plan: Plan) -> [bool; 2] {
+    fn list(plan: &Plan, is_repeated: bool, origins: &mut Vec<Origin>) {
+        let is_repeated = is_repeated
+            || matches!(&plan.operator, Operator::Exchange(it) if it.route == Route::Broadcast)
+            || matches!(&plan.operator, Operator::Scan(it) if it.source == Source::Table(REPLICATED));
+        origins.push(Origin { operator: origins.len(), is_counted: true, is_repeated });
+        plan.inputs.iter().for_each(|input| list(input, is_repeated, origins));
+    }
+    let (context, tables) = (context(4, HashMap::new(), 1 << 20), [BY_FIRST, BY_BOTH, REPLICATED].map(table));
+    let (validator, mut origins) = (Validator::new(&context, &Goal::Answer, &tables), Vec::new());
+    list(&plan, false, &mut origins);
+    let waves = Some(Waves { source: Source::Table(BY_FIRST), repeated_rows: 0.0 });
+    let end = End::Keep(kept_in(Place::Anywhere, None), None);
+    let step = Step { plan, nodes: Nodes::Owners, end, origins, payer: 0, rows: 0.0, waves };
+    [validator.check_step(&step, &context.assignment).is_ok(), validator.adds_up_by_waves(&step)]
+}
+
+#[test]
+fn a_wave_needs_all_partners_of_its_rows_in_its_own_shards() {
+    let with = |right| proofs_of_step(join(JoinKind::Full, scan(BY_FIRST, 0), right, &[(0, 3)]));
+    let by = |position| kept_scan(2, Place::ByKey(vec![vec![(position, true)]]), None);
+    assert_eq!([with(by(1)), with(by(0))], [[true, true], [false, false]]);
+    assert_eq!(with(moved(Route::ToShards(vec![column(3)]), scan(BY_FIRST, 2))), [true, false]);
+    let groups = |input| proofs_of_step(distinct(input, 1));
+    assert_eq!(groups(moved(Route::ToShards(vec![column(1)]), scan(BY_FIRST, 0))), [true, false]);
+}
+
+#[test]
+fn every_wave_must_get_the_same_broadcast() {
+    let with =
+        |right| proofs_of_step(join(JoinKind::Left, scan(BY_FIRST, 0), moved(Route::Broadcast, right), &[(1, 3)]));
+    let drawn = expression::random().compare(model::Comparison::Less, expression::random());
+    let gathered = exchange(Route::Gather, Nodes::Owners, first_node(), scan(BY_BOTH, 2));
+    let limited = above(Operator::Limit { offset: 0, count: Some(5) }, gathered);
+    let limited = exchange(Route::Broadcast, first_node(), Nodes::Owners, limited);
+    assert_eq!(with(scan(BY_BOTH, 2)), [true, true]);
+    assert_eq!(with(kept_scan(2, Place::Anywhere, None)), [true, true]);
+    assert_eq!(with(above(Operator::Filter(drawn), scan(BY_BOTH, 2))), [true, false]);
+    assert_eq!(proofs_of_step(join(JoinKind::Left, scan(BY_FIRST, 0), limited, &[(1, 3)])), [true, false]);
+}
+
+#[test]
+fn a_kept_top_is_read_only_as_a_top() {
+    let top = |count| above(Operator::Limit { offset: 0, count: Some(count) }, kept_scan(0, Place::Anywhere, Some(5)));
+    let is_valid_top = |count| {
+        let gathered = exchange(Route::Gather, Nodes::Owners, first_node(), top(count));
+        let plan = above(Operator::Limit { offset: 0, count: Some(count) }, gathered);
+        accepts(Goal::Answer, Job { plan, nodes: first_node(), sink: Sink::Answer })
+    };
+    assert_eq!(
+        [is_valid_top(5), is_valid_top(6), is_valid(kept_scan(0, Place::Anywhere, Some(5)))],
+        [true, false, false]
+    );
+}
+
+#[test]
+fn kept_copies_of_hot_rows_are_never_padded() {
+    let side = |first, hot| kept_scan(first, Place::ByKeyUnlessHot(vec![vec![(1, true)]], hot), None);
+    let (stay, copied) = (|| Hot::Stay(vec![7]), || Hot::Copied(vec![7]));
+    let with = |kind, left, right| proofs_of_step(join(kind, side(0, left), side(2, right), &[(1, 3)]))[0];
+    assert_eq!([with(JoinKind::Left, stay(), copied()), with(JoinKind::Inner, copied(), stay())], [true, true]);
+    assert_eq!([with(JoinKind::Left, copied(), stay()), with(JoinKind::Full, stay(), copied())], [false, false]);
 }
