@@ -11,8 +11,8 @@ pub const PAIR_BYTES: f64 = 200.0;
 /// The CPU time of a pair: one more frame to encode, write, wake a node for and decode (journal 1363 and 2724).
 const PAIR_WORK: f64 = 1200.0;
 
-/// So many pairs take a node a millisecond. No bytes are spent to save that.
-const FREE_PAIRS_PER_NODE: f64 = 16.0;
+/// Among so few nodes, all pairs together take some milliseconds. No bytes are spent to save that.
+const FEW_NODES: f64 = 16.0;
 
 /// What a stage costs each node that takes part: its plan, and its report.
 pub const STAGE_BYTES: f64 = 400.0;
@@ -152,7 +152,7 @@ impl Traffic {
         let wire_bytes = bytes * (1.0 - 1.0 / senders.max(receivers).max(2.0));
         let busiest = (1.0 / receivers + skew).max(1.0 / senders).min(1.0);
         let crowding = FELT_ROW * (rows.rows / receivers - FELT_ROWS.max(rows.rows / senders)).max(0.0);
-        let messages = PAIR_WORK * (pairs - FREE_PAIRS_PER_NODE * senders.max(receivers)).max(0.0);
+        let messages = PAIR_WORK * (pairs - free_pairs(senders.max(receivers))).max(0.0);
         let work = SHUFFLED_ROW * rows.rows + work(rows.rows, 1.0 / busiest) + crowding + messages;
         Self::new(wire_bytes, wire_bytes * busiest, senders.max(receivers), work)
     }
@@ -194,6 +194,11 @@ impl Traffic {
             BUSIEST_WEIGHT * nodes.sqrt() * busiest_bytes + FELT_SHARE * nodes * (busiest_bytes - FELT_BYTES).max(0.0);
         Self { wire_bytes, cost: wire_bytes + waiting + work }
     }
+}
+
+/// All pairs of a small cluster, and next to none of a large one (journal 2860).
+fn free_pairs(nodes: f64) -> f64 {
+    FEW_NODES.powi(3) / nodes.max(FEW_NODES)
 }
 
 /// The share of the rows that the commonest value of `key` sends to one node. NULL is such a value.
