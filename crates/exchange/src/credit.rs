@@ -14,6 +14,9 @@ use tokio::time::Instant;
 /// beyond which the four packets of an ask and a grant add less than a tenth.
 const EAGER_BYTES: usize = 1 << 20;
 
+/// The same where no link can be crowded. An ask and a grant there only triple the CPU time of a pair (journal 2861).
+const LOOPBACK_EAGER_BYTES: usize = 3 << 20;
+
 /// What all exchanges of an attempt together may send to one receiver unasked. A stage starts all of its senders at once,
 /// however few of them are being read.
 const ATTEMPT_EAGER_BYTES: usize = 4 << 20;
@@ -92,6 +95,11 @@ impl Asker {
     pub fn new(senders: usize) -> Self {
         let senders = senders.max(1);
         Self { senders, eager_bytes: (EAGER_BYTES / senders).min(ASK_BYTES), asked_frames: 0, granted_frames: 0 }
+    }
+
+    pub fn on_loopback(senders: usize) -> Self {
+        let asker = Self::new(senders);
+        Self { eager_bytes: (LOOPBACK_EAGER_BYTES / asker.senders).min(ASK_BYTES), ..asker }
     }
 
     /// What to do next, given the costs of the waiting frames in order. `try_spend` takes a frame's bytes, and the
@@ -229,6 +237,15 @@ mod tests {
     fn beyond_its_allowance_a_sender_asks_for_exactly_what_it_has() {
         assert_eq!(transcript(400, &[2, 2, 1]), "eager 2, ask 3, send 2, send 1");
         assert_eq!(transcript(400, &[200, 50, 900, 9]), "ask 250, send 200, send 50, ask 900, send 900, ask 9, send 9");
+    }
+
+    #[test]
+    fn on_loopback_a_wide_shuffle_asks_later_but_within_the_same_allowance() {
+        let (mut allowance, attempt) = (Allowance::default(), AttemptId { query: model::QueryId(1), number: 0 });
+        let mut spend = |bytes, senders| allowance.try_spend(attempt, bytes, senders, 400);
+        let mut first_step = |mut asker: Asker| asker.step([12 << 10].into_iter(), &mut spend);
+        let steps = [Asker::new(137), Asker::on_loopback(137), Asker::on_loopback(137)].map(&mut first_step);
+        assert_eq!(steps, [Step::Ask { bytes: 12 << 10 }, Step::SendEager, Step::Ask { bytes: 12 << 10 }]);
     }
 
     #[test]

@@ -43,7 +43,7 @@ impl Inbox {
         Self {
             wire_bytes: 0,
             arrived: VecDeque::new(),
-            granter: Granter::new(node.transport.local_address().ip().is_loopback()),
+            granter: Granter::new(node.is_on_loopback()),
             reservation: node.pool.reservation(),
             expected_rows: None,
             closed: false,

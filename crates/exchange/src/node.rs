@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use memory::{Account, Governor, TheNode};
 use model::{Assignment, AttemptId, Error, NodeId, SqlState};
 use parking_lot::Mutex;
@@ -60,7 +60,9 @@ pub(crate) struct Attempts {
     live: HashMap<AttemptId, Arc<Traffic>>,
     /// The live ones whose plan has not come, oldest first, each with the cost of its messages.
     early: Vec<(AttemptId, usize)>,
+    /// Oldest first, and the same as a set.
     ended: VecDeque<AttemptId>,
+    is_ended: HashSet<AttemptId>,
 }
 
 impl Exchanges {
@@ -96,6 +98,10 @@ impl Exchanges {
 }
 
 impl NodeExchanges {
+    pub fn is_on_loopback(&self) -> bool {
+        self.transport.local_address().ip().is_loopback()
+    }
+
     pub fn pool_spare_bytes(&self) -> usize {
         self.pool_bytes.saturating_sub(self.pool.used_bytes())
     }
@@ -104,7 +110,7 @@ impl NodeExchanges {
 impl Attempts {
     /// The attempt's traffic, new if need be, unless it has ended.
     fn find(&mut self, node: &Arc<NodeExchanges>, id: AttemptId) -> Option<Arc<Traffic>> {
-        if !self.live.contains_key(&id) && self.ended.contains(&id) {
+        if !self.live.contains_key(&id) && self.is_ended.contains(&id) {
             return None;
         }
         Some(self.live.entry(id).or_insert_with(|| Traffic::new(node.clone(), id)).clone())
@@ -115,8 +121,9 @@ impl Attempts {
         if let Some(traffic) = self.live.remove(&id) {
             traffic.end();
             if self.ended.len() == REMEMBERED_ATTEMPTS {
-                self.ended.pop_front();
+                self.ended.pop_front().inspect(|oldest| _ = self.is_ended.remove(oldest));
             }
+            self.is_ended.insert(id);
             self.ended.push_back(id);
         }
     }

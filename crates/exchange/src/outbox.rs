@@ -105,7 +105,8 @@ impl Outbox {
         receivers: impl IntoIterator<Item = (NodeId, StreamId)>,
         senders: usize,
     ) -> Arc<Self> {
-        let queue = || Queue { parcels: VecDeque::new(), asker: Asker::new(senders), pumping: false, closed: false };
+        let asker = if traffic.node.is_on_loopback() { Asker::on_loopback } else { Asker::new };
+        let queue = || Queue { parcels: VecDeque::new(), asker: asker(senders), pumping: false, closed: false };
         let pairs: Vec<_> =
             receivers.into_iter().map(|(to, stream)| Pair { to, stream, queue: queue().into() }).collect();
         traffic.depend_on(pairs.iter().map(|pair| pair.to));
