@@ -37,8 +37,8 @@ use crate::{
 /// 250 bytes for a column of 8,192 rows, little goes a long way.
 const INDEX_CACHE_ONE_IN: usize = 16;
 
-/// The share that keeps the latest listings. They are out of date within seconds, so a large node needs no more than this.
-const LISTINGS_ONE_IN: usize = 64;
+/// The share that keeps the latest listings. They are out of date within a minute, so a large node needs no more than this.
+const LISTINGS_ONE_IN: usize = 24;
 const MOST_LISTINGS_BYTES: usize = 32 << 20;
 
 /// Long enough for a verdict, unless the peers' queues are long too.
