@@ -110,6 +110,11 @@ impl Membership {
         let _ = self.has_witnesses.subscribe().wait_for(|has_witnesses| *has_witnesses).await;
     }
 
+    /// Waits until Raft runs here.
+    pub async fn await_voter(&self) {
+        let _ = self.voter.subscribe().wait_for(Option::is_some).await;
+    }
+
     pub fn voter(&self) -> Option<Arc<Voter>> {
         self.voter.borrow().clone().filter(|_| self.absence.absence().is_none())
     }

@@ -135,6 +135,11 @@ impl Catalog {
         self.host.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
+    /// Only a voter can lead, so the other nodes need not keep asking `is_leader`.
+    pub async fn until_voting(&self) {
+        self.host.membership.await_voter().await
+    }
+
     /// Since this node's voter last started. It is zero on a node that does not vote.
     pub fn longest_log_sync(&self) -> Duration {
         self.host.membership.voter().map_or(Duration::ZERO, |voter| voter.longest_log_sync())

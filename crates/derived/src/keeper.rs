@@ -89,6 +89,12 @@ enum Purpose {
 
 pub async fn keep_when_leading(node: Arc<Node>, mut unread: mpsc::Receiver<Notes>) -> Infallible {
     let mut keeper: Option<Keeper> = None;
+    // Notes that come meanwhile would be dropped anyway.
+    tokio::select! {
+        biased;
+        () = node.coordinator.catalog.until_voting() => {}
+        () = async { while unread.recv().await.is_some() {} } => {}
+    }
     loop {
         let is_busy = keeper.as_ref().is_some_and(|it| !it.seen.is_empty() || !it.jobs.is_empty());
         let mut rest = std::pin::pin!(sleep(if is_busy { BUSY_REST } else { IDLE_REST }));

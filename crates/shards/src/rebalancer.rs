@@ -84,6 +84,7 @@ impl Shards {
                 }
             }
             sleep(BUSY_REST).await;
+            catalog.until_voting().await;
         }
     }
 }
