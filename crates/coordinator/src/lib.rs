@@ -6,15 +6,14 @@
 //! It never knows who is asking, or through which protocol.
 
 mod attempts;
+mod batch;
 mod canceller;
 mod copy;
 mod dependents;
 mod failover;
+mod hot_shards;
 mod keys;
-#[cfg(test)]
-#[allow(dead_code)]
-#[path = "../../../tests/known_bug.rs"]
-mod known_bug;
+mod listings;
 mod materialized;
 mod narrow;
 mod node;
