@@ -360,6 +360,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2723](2723-join-tables-for-a-cold-cache.md) Join tables for a cold cache
 - [2724](2724-the-price-of-nodes-and-pairs.md) The price of nodes and pairs
 - [2725](2725-less-pco-on-the-wire.md) Less `pco` on the wire
+- [2860](2860-no-free-pairs-on-wide-clusters.md) No free pairs on wide clusters
+- [2861](2861-what-nodes-and-pairs-spend.md) What nodes and pairs spend
 - [1723](1723-dense-groups-stay-dense.md) Dense groups stay dense
 - [1724](1724-scales-of-quotients-by-vectors.md) The scales of quotients, a vector at a time
 
