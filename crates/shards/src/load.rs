@@ -149,7 +149,8 @@ impl<'a> Load<'a> {
 
     async fn fill(&mut self, slot: Slot, add: impl FnOnce(&mut Piece) -> Result<()>) -> Result<()> {
         let (_, kind) = slot;
-        let piece = self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.0.disk, &self.table, kind));
+        let piece =
+            self.pieces.entry(slot).or_insert_with(|| Piece::new(&self.shards.disk_for_new_files(), &self.table, kind));
         let had_file = piece.writer.has_file();
         add(piece)?;
         if piece.writer.is_full() || piece.writer.has_file() != had_file && self.has_too_many_files() {

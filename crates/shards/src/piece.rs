@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::{
     array::{AsArray, BooleanArray, RecordBatch, UInt32Array},
-    compute::{filter_record_batch, take_record_batch},
+    compute::filter_record_batch,
     datatypes::Int64Type,
 };
 use catalog::{Segment, SegmentId, Snapshot};
 use model::{
     Column, ColumnId, Distribution, Expr, Result, RowIds, SegmentKind, ShardId, Table, TableColumn, Type,
-    hash::key_hashes,
+    hash::{key_hashes, range_of},
 };
 use storage::{Disk, EncodedGroup, Fingerprint, FinishedSegment, NewFile, ScanRequest, SegmentWriter, row_ids};
 
@@ -37,10 +37,16 @@ pub(crate) struct Part<Rows = RecordBatch> {
 }
 
 impl Part<Vec<u32>> {
-    /// It copies even when all rows are in one range, so that a slice does not keep its parent alive.
+    /// The result keeps little more alive than its own rows. `batch` may be a slice of a larger one.
     pub fn copy(self, batch: &RecordBatch) -> Result<Part> {
         let Self { range, hashes, rows } = self;
-        Ok(Part { range, hashes, rows: take_record_batch(batch, &UInt32Array::from(rows))? })
+        let is_compact = || memory::buffers_bytes(batch.columns()) <= memory::batch_bytes(batch) / 2 * 3;
+        if rows.len() == batch.num_rows() && is_compact() {
+            return Ok(Part { range, hashes, rows: batch.clone() });
+        }
+        let rows = UInt32Array::from(rows);
+        let columns = batch.columns().iter().map(|column| model::take(column, &rows)).collect::<Result<_>>()?;
+        Ok(Part { range, hashes, rows: model::form::batch(batch.schema_ref(), columns, rows.len())? })
     }
 
     /// Keeps the first `count` rows, and gives the others. Both keep the bounds of the whole.
@@ -155,14 +161,29 @@ pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, star
         }
         SegmentKind::Loaded | SegmentKind::Compacted | SegmentKind::Deletions => row_hashes(table, batch),
     };
-    let mut ranges = vec![(Vec::new(), NO_HASHES); starts.len()];
+    // A node has a few of thousands of ranges. This has each one's position in `parts`, counted from one.
+    let (mut parts, mut part_of) = (Vec::<Part<Vec<u32>>>::new(), vec![0_u32; starts.len()]);
     for (row, hash) in (0u32..).zip(hashes) {
-        let (rows, seen) = &mut ranges[starts.partition_point(|&start| start <= hash) - 1];
-        rows.push(row);
-        *seen = widen(*seen, (hash, hash));
+        let range = range_with(hash, starts);
+        if part_of[range] == 0 {
+            parts.push(Part { range, hashes: NO_HASHES, rows: Vec::new() });
+            part_of[range] = parts.len() as u32;
+        }
+        let part = &mut parts[part_of[range] as usize - 1];
+        part.rows.push(row);
+        part.hashes = widen(part.hashes, (hash, hash));
     }
-    let part = |(range, (rows, hashes))| Part { range, hashes, rows };
-    ranges.into_iter().enumerate().filter(|(_, (rows, _))| !rows.is_empty()).map(part).collect()
+    parts.sort_unstable_by_key(|part| part.range);
+    parts
+}
+
+/// The ranges are mostly of one size, so the first guess is mostly right.
+fn range_with(hash: u64, starts: &[u64]) -> usize {
+    let guess = range_of(hash, starts.len());
+    match starts[guess] <= hash && starts.get(guess + 1).is_none_or(|&next| hash < next) {
+        true => guess,
+        false => starts.partition_point(|&start| start <= hash) - 1,
+    }
 }
 
 /// The rows of a deletion vector whose key hashes are in this range.

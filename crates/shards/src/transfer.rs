@@ -13,7 +13,7 @@ use health::{Mark, Monitor};
 use model::{ClusterVersion, Error, NodeId, Replica, Result, SqlState, TableId, Version, hash::range_of};
 use serde::{Deserialize, Serialize};
 use statistics::Collector;
-use storage::{Fingerprint, NewFile, StoredFile};
+use storage::{Disk, Fingerprint, NewFile, StoredFile};
 use timeouts::{DEADLINE_TICK, ticks};
 use tokio::time::{sleep, timeout};
 use transport::{Channel, Service};
@@ -320,7 +320,7 @@ impl Shards {
     }
 
     async fn receive(&self, channel: &mut Channel, expected: Fingerprint, pace: Pace) -> Result<NewFile> {
-        let (mut file, mut bytes) = (self.0.disk.create()?, 0);
+        let (mut file, mut bytes) = (self.disk_for_new_files().create()?, 0);
         self.0.disk.check_room(expected.bytes)?;
         while bytes < expected.bytes
             && let Some(chunk) = channel.recv().await?
@@ -345,11 +345,17 @@ impl Shards {
         if let Some(ailment) = health.read(Monitor::certain_ailment) {
             return Err(Error::unreachable(self.0.me, ailment));
         }
-        // An older build would not find it in a pack, and can come back until the cluster version has risen.
-        let packs =
-            self.0.running.has_parallel_load() && self.0.catalog.latest().cluster_version() >= ClusterVersion::V6;
-        let persisted = if packs { new.persist_in_pack(path).await } else { new.persist(path).await };
+        let persisted = if self.uses_packs() { new.persist_in_pack(path).await } else { new.persist(path).await };
         persisted.inspect(|()| health.update_quietly(Monitor::synced))
+    }
+
+    pub(crate) fn disk_for_new_files(&self) -> Disk {
+        if self.uses_packs() { self.0.disk.for_packs() } else { self.0.disk.clone() }
+    }
+
+    /// An older build would not find a segment in a pack, and can come back until the cluster version has risen.
+    fn uses_packs(&self) -> bool {
+        self.0.running.has_parallel_load() && self.0.catalog.latest().cluster_version() >= ClusterVersion::V6
     }
 
     async fn send_file(

@@ -5,10 +5,12 @@
 mod collector;
 mod distinct;
 mod frequent;
+mod prefix;
 mod range;
 mod sample;
 mod sketch;
 
 pub use collector::Collector;
+pub use prefix::Prefix;
 pub use range::Range;
 pub use sketch::Sketch;

@@ -1,10 +1,12 @@
 use arrow::{
-    array::{Array, ArrowPrimitiveType, AsArray},
+    array::{Array, ArrowPrimitiveType, AsArray, StringArray},
     compute,
     datatypes::*,
 };
 use model::{Float, Value, long_numeric};
 use serde::{Deserialize, Serialize};
+
+use crate::Prefix;
 
 /// Longer strings are rounded outward to about this length, since ranges rest in the catalog and travel in reports.
 const STRING_BYTES: usize = 24;
@@ -43,7 +45,7 @@ impl Range {
             }
             DataType::Float64 => extremes(array.as_primitive::<Float64Type>().iter().flatten().map(Float))
                 .map(|(min, max)| Self { min: Value::Float(min), max: Value::Float(max) }),
-            DataType::Utf8 => extreme_texts(array.as_string::<i32>().iter().flatten()).and_then(Self::around_text),
+            DataType::Utf8 => extreme_texts(array.as_string()).and_then(Self::around_text),
             DataType::Binary => extremes(array.as_binary::<i32>().iter().flatten()).and_then(Self::around_bytes),
             DataType::LargeBinary => {
                 let (min, max) = extremes(array.as_binary::<i64>().iter().flatten().map(long_numeric::key))?;
@@ -65,9 +67,17 @@ impl Range {
         }
     }
 
-    fn of_numbers<T: ArrowPrimitiveType>(array: &dyn Array, value: fn(T::Native) -> Value) -> Option<Self> {
+    fn of_numbers<T: ArrowPrimitiveType<Native: Ord>>(
+        array: &dyn Array,
+        value: fn(T::Native) -> Value,
+    ) -> Option<Self> {
         let array = array.as_primitive::<T>();
-        Self::between(compute::min(array), compute::max(array), value)
+        if array.null_count() > 0 {
+            return Self::between(compute::min(array), compute::max(array), value);
+        }
+        let first = *array.values().first()?;
+        let (min, max) = vectors::fold(array.values(), (first, first), |(min, max), it| (min.min(it), max.max(it)));
+        Self::between(Some(min), Some(max), value)
     }
 
     fn between<T>(min: Option<T>, max: Option<T>, value: fn(T) -> Value) -> Option<Self> {
@@ -97,23 +107,27 @@ fn extremes<T: Copy + Ord>(mut values: impl Iterator<Item = T>) -> Option<(T, T)
     Some(values.fold((first, first), |(min, max), value| (min.min(value), max.max(value))))
 }
 
-/// As `extremes`. Nearly all texts are told from both by their first bytes and their length, without a call.
-fn extreme_texts<'a>(texts: impl Iterator<Item = &'a str>) -> Option<(&'a str, &'a str)> {
-    let start = |text: &str| match text.as_bytes().first_chunk() {
-        Some(&eight) => u64::from_be_bytes(eight),
-        None => text.bytes().fold(0, |all, byte| all << 8 | u64::from(byte)).unbounded_shl(64 - 8 * text.len() as u32),
+/// As `extremes`. Nearly all texts are told from both by their prefixes.
+fn extreme_texts(texts: &StringArray) -> Option<(&str, &str)> {
+    let (offsets, bytes) = (texts.value_offsets(), texts.value_data());
+    let keyed = |row: usize| (Prefix::of(bytes, offsets[row] as usize..offsets[row + 1] as usize), row);
+    let is_less = |(prefix, row): (Prefix, usize), (its_prefix, other): (Prefix, usize)| {
+        prefix < its_prefix || (prefix == its_prefix) & !prefix.is_whole() && texts.value(row) < texts.value(other)
     };
-    let is_less = |(start, text): (u64, &str), (its_start, other): (u64, &str)| match start == its_start {
-        false => start < its_start,
-        true if text.len().min(other.len()) <= size_of::<u64>() => text.len() < other.len(),
-        true => text < other,
+    let first = keyed((0..texts.len()).find(|&row| texts.is_valid(row))?);
+    let (mut min, mut max) = (first, first);
+    let mut add = |text| {
+        if is_less(text, min) {
+            min = text;
+        } else if is_less(max, text) {
+            max = text;
+        }
     };
-    let mut texts = texts.map(|text| (start(text), text));
-    let first = texts.next()?;
-    let (min, max) = texts.fold((first, first), |(min, max), text| {
-        (if is_less(text, min) { text } else { min }, if is_less(max, text) { text } else { max })
-    });
-    Some((min.1, max.1))
+    match texts.nulls() {
+        Some(nulls) => nulls.valid_indices().for_each(|row| add(keyed(row))),
+        None => (0..texts.len()).for_each(|row| add(keyed(row))),
+    }
+    Some((texts.value(min.1), texts.value(max.1)))
 }
 
 #[cfg(test)]

@@ -1,15 +1,15 @@
 use std::cell::RefCell;
 
 use arrow::{
-    array::{Array, ArrayRef, BooleanArray},
+    array::{Array, ArrayRef, BooleanArray, UInt32Array},
     compute::{concat, filter},
 };
 use bytes::Bytes;
-use hashbrown::HashMap;
 use model::Result;
 use statistics::Range;
 
 use crate::{
+    dictionary::{Dictionary, Strings},
     index::{Bounds, Encoding, Extent, Page},
     packing::{pack_keys, put_varint},
     page::{self, strings_of},
@@ -17,9 +17,6 @@ use crate::{
 
 /// The strings in one page. Fetching a single wide value costs uncompressing this much.
 const PAGE_BYTES: usize = 128 << 10;
-
-/// A dictionary stops growing here, since every read of its chunk decodes all of it.
-const DICTIONARY_BYTES: usize = 64 << 10;
 
 /// Only strings that are this long on average are compressed. Shorter ones are what queries filter and group by.
 const WIDE_STRING_BYTES: usize = 32;
@@ -78,10 +75,10 @@ impl ChunkWriter {
 
     pub fn finish(mut self) -> Result<FinishedChunk> {
         self.seal_page()?;
-        let Dictionary { page: mut body, keys, .. } = self.dictionary;
+        let (entries, mut body) = self.dictionary.finish();
         let mut dictionary = None;
         if self.pages.iter().any(|(page, _)| page.encoding == Encoding::Keys) {
-            let mut page = new_page(keys.len(), Encoding::Plain, body.len());
+            let mut page = new_page(entries, Encoding::Plain, body.len());
             // Parquet lets a data page opt out of its chunk's compression, but not a dictionary.
             if self.pages.iter().any(|(page, _)| page.uncompressed_bytes.is_some()) {
                 page.uncompressed_bytes = Some(body.len() as u32);
@@ -129,23 +126,30 @@ impl ChunkWriter {
                 rows.clone()
             }
         };
-        let (has_nulls, has_values) = (values.len() < rows.len(), !values.is_empty());
-        self.bounds.widen(Bounds { has_nulls, has_values, range: Range::of(&values) });
-
-        let (encoding, mut encoded) = match self.dictionary.keys_of(&values) {
-            Some(keys) => (Encoding::Keys, pack_keys(keys)),
-            None => page::encode(&values),
+        let (has_nulls, levels_bytes) = (values.len() < rows.len(), body.len());
+        let keys = strings_of(&values)
+            .and_then(|(offsets, bytes)| self.dictionary.keys_of(Strings { offsets: &offsets, bytes }));
+        // The bounds already hold for the strings that the dictionary had.
+        let (encoding, unseen) = match keys {
+            Some((keys, new_rows)) => {
+                pack_keys(keys, &mut body);
+                (Encoding::Keys, model::take(&values, &UInt32Array::from(new_rows))?)
+            }
+            None => (page::encode(&values, &mut body), values.clone()),
         };
+        self.bounds.widen(Bounds { has_nulls, has_values: !unseen.is_empty(), range: Range::of(&unseen) });
+
         let mut page = new_page(rows.len(), encoding, page::decoded_bytes(&rows, 0..rows.len()));
-        (page.nulls, page.levels_bytes) = (rows.null_count() as u32, body.len() as u32);
+        (page.nulls, page.levels_bytes) = (rows.null_count() as u32, levels_bytes as u32);
         if encoding == Encoding::Lengths && string_bytes > values.len() * WIDE_STRING_BYTES {
-            let compressed = compress(&encoded)?;
+            let (levels, encoded) = body.split_at(levels_bytes);
+            let compressed = compress(encoded)?;
             if compressed.len() <= encoded.len() * 3 / 4 {
                 page.uncompressed_bytes = Some(encoded.len() as u32);
-                encoded = compressed;
+                body = [levels, &compressed].concat();
             }
         }
-        let body = [body, encoded].concat();
+        body.shrink_to_fit();
         self.pages_bytes += body.len();
         self.pages.push((page, body.into()));
         Ok(())
@@ -163,47 +167,4 @@ fn compress(bytes: &[u8]) -> Result<Vec<u8>> {
         compressor.set_compression_level(ZSTD_LEVEL)?;
         compressor.compress(bytes)
     })?)
-}
-
-#[derive(Default)]
-struct Dictionary {
-    keys: HashMap<Box<[u8]>, u32>,
-    /// Each string behind its length, in the order of the keys.
-    page: Vec<u8>,
-    /// It did not pay for one page, so it is not tried for the chunk's later ones.
-    closed: bool,
-}
-
-impl Dictionary {
-    /// None if these are not strings, or too many of them differ.
-    fn keys_of(&mut self, values: &dyn Array) -> Option<Vec<u32>> {
-        let (offsets, bytes) = strings_of(values).filter(|_| !self.closed && !values.is_empty())?;
-        let (entries_before, bytes_before) = (self.keys.len(), self.page.len());
-        let mut keys = Vec::with_capacity(values.len());
-        for pair in offsets.windows(2) {
-            let string = &bytes[pair[0] as usize..pair[1] as usize];
-            if let Some(&key) = self.keys.get(string) {
-                keys.push(key);
-                continue;
-            }
-            let key = self.keys.len();
-            if key - entries_before > values.len() / 2 || self.page.len() + string.len() > DICTIONARY_BYTES {
-                self.keys.retain(|_, key| (*key as usize) < entries_before);
-                self.keys.shrink_to_fit();
-                self.page.truncate(bytes_before);
-                self.page.shrink_to_fit();
-                self.closed = true;
-                return None;
-            }
-            self.keys.insert(string.into(), key as u32);
-            self.page.extend((string.len() as u32).to_le_bytes());
-            self.page.extend_from_slice(string);
-            keys.push(key as u32);
-        }
-        Some(keys)
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.keys.allocation_size() + self.page.len() + self.page.capacity()
-    }
 }

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -18,10 +18,9 @@ use nix::unistd::{UnlinkatFlags, unlinkat};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{runtime::Handle, sync::oneshot};
-use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    StoredFile,
+    NewFile, StoredFile,
     packs::{PACKS_FOLDER, Packs},
     sync_queue::{Job, SyncQueue, Waiter},
 };
@@ -45,6 +44,10 @@ pub struct Disk {
     /// The one that was above it.
     parent: Arc<File>,
     next_partial: Arc<AtomicU64>,
+    /// Whether its new files are meant for packs, and so begin in memory.
+    is_for_packs: bool,
+    /// What those take.
+    pub(crate) held_bytes: Arc<AtomicUsize>,
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
     syncs: Arc<Mutex<SyncQueue<NewFile>>>,
@@ -86,6 +89,8 @@ impl Disk {
             packs: Packs::open(&dir).into(),
             dir: dir.into(),
             next_partial: Arc::default(),
+            is_for_packs: false,
+            held_bytes: Arc::default(),
             failed_folder: Arc::default(),
             syncs: Arc::default(),
             folders_made: Arc::default(),
@@ -147,7 +152,17 @@ impl Disk {
         Ok(memory::spawn_blocking(TheNode, move || sync_folders(&path)).await.map_err(Error::internal)??)
     }
 
+    /// The same disk. Its small new files stay in memory until they are copied into a pack.
+    pub fn for_packs(&self) -> Self {
+        Self { is_for_packs: true, ..self.clone() }
+    }
+
     pub fn create(&self) -> Result<NewFile> {
+        let partial = (!self.is_for_packs).then(|| self.create_partial()).transpose()?;
+        Ok(NewFile::new(self.clone(), partial))
+    }
+
+    pub(crate) fn create_partial(&self) -> io::Result<(File, PathBuf)> {
         self.check_in_place()?;
         let path = self.path(PARTIAL_FOLDER, &self.next_partial.fetch_add(1, Relaxed).to_string());
         let file = file_call(|| match File::create_new(&path) {
@@ -158,12 +173,16 @@ impl Disk {
             }
             created => created,
         });
-        Ok(NewFile { file: file?, path, hasher: Box::default(), bytes: 0, disk: self.clone() })
+        Ok((file?, path))
     }
 
     /// Fails with `DISK_FULL` unless so many more bytes of segments would fit.
     pub fn check_room(&self, bytes: u64) -> Result<()> {
-        Ok(file_call(|| DiskSpace::of(&self.dir))?.check_for_segment(bytes)?)
+        Ok(self.check_space(bytes)?)
+    }
+
+    pub(crate) fn check_space(&self, bytes: u64) -> io::Result<()> {
+        file_call(|| DiskSpace::of(&self.dir))?.check_for_segment(bytes)
     }
 
     /// For a small file that is no segment.
@@ -204,15 +223,47 @@ impl Disk {
         self.syncs.lock().waiting()
     }
 
+    /// Gives the file its name by way of the queue that `push` chooses, and waits until it is durable.
+    pub(crate) async fn persist(
+        self,
+        push: fn(&mut SyncQueue<NewFile>, NewFile, PathBuf, Waiter, usize) -> bool,
+        file: NewFile,
+        path: PathBuf,
+    ) -> Result<()> {
+        let ((waiter, outcome), packs) = (oneshot::channel(), self.packs.clone());
+        let replaces_record = packs.has(&path);
+        let most_threads = Handle::current().metrics().num_workers() + SPARE_SYNC_THREADS;
+        if push(&mut self.syncs.lock(), file, path.clone(), waiter, most_threads) {
+            memory::spawn_blocking(TheNode, move || self.sync_until_idle());
+        }
+        outcome.await.map_err(Error::internal)??;
+        // The record may be damaged, and would hide the new file. It may also be the only durable copy until now.
+        let remove = move || path.exists() && packs.remove(&path);
+        if replaces_record {
+            memory::spawn_blocking(TheNode, remove).await.map_err(Error::internal)?;
+        }
+        Ok(())
+    }
+
+    /// Gives a partial file its name, without waiting for the disk.
+    pub(crate) fn link(&self, partial: &Path, path: &Path) -> io::Result<()> {
+        // Linux renames between directories under one lock for the whole file system, and holds it while it waits for the
+        // disk. A link locks only its folder. But it replaces no damaged file, and some file systems have no links.
+        let linked = file_call(|| {
+            self.make_folder_for(path)?;
+            fs::hard_link(partial, path).or_else(|_| fs::rename(partial, path))
+        });
+        linked.inspect_err(|_| *self.failed_folder.lock() = path.parent().map(Path::to_path_buf))
+    }
+
     fn sync_until_idle(&self) {
         let next = || self.syncs.lock().next_job();
         while let Some(job) = next() {
             match job {
                 // Its write has been given up, or has gone around this node.
                 Job::File(.., waiter) if waiter.is_closed() => {}
-                Job::File(file, path, waiter) => {
-                    let named =
-                        sync_call(|| file.file.sync_all()).map_err(Error::from).and_then(|()| file.rename(&path));
+                Job::File(mut file, path, waiter) => {
+                    let named = file.sync().map_err(Error::from).and_then(|()| file.rename(&path));
                     self.syncs.lock().file_synced(path.parent().unwrap_or(&self.dir), waiter, named);
                 }
                 Job::Folder(folder, waiters) => {
@@ -227,7 +278,7 @@ impl Disk {
     fn pack(&self, files: Vec<(NewFile, PathBuf, Waiter)>) {
         let (mut packed, mut waiters) = (Vec::<(NewFile, PathBuf)>::new(), Vec::new());
         for (file, path, waiter) in files.into_iter().filter(|(.., waiter)| !waiter.is_closed()) {
-            if self.packs.takes(&path, file.bytes) && packed.iter().all(|(_, other)| *other != path) {
+            if self.packs.takes(&path, file.bytes()) && packed.iter().all(|(_, other)| *other != path) {
                 packed.push((file, path));
                 waiters.push(waiter);
             } else {
@@ -235,18 +286,22 @@ impl Disk {
             }
         }
         let folder = self.dir.join(PACKS_FOLDER);
+        let held_bytes = packed.iter().map(|(file, _)| file.held_bytes() as u64).sum();
         // Each file goes as soon as it is copied, so the disk needs no room for all of them twice.
-        let segments = packed.into_iter().map(|(file, path)| Ok((path, file.reader()?, file.bytes)));
+        let segments = packed.into_iter().map(|(file, path)| Ok((path, file.reader()?, file.bytes())));
         let make_durable = |is_new| if is_new { self.sync_folder(&folder) } else { Ok(self.check_in_place()?) };
         let append = || {
             self.check_in_place()?;
             file_call(|| self.make_folder_for(&folder.join(PROBE_FILE)))?;
             self.packs.append(segments, make_durable)
         };
-        let outcome = if waiters.is_empty() { Ok(()) } else { append() };
-        if outcome.is_err() {
-            *self.failed_folder.lock() = Some(folder);
-        }
+        let room = if held_bytes > 0 { self.check_room(held_bytes) } else { Ok(()) };
+        let outcome = match room {
+            Ok(()) if !waiters.is_empty() => {
+                append().inspect_err(|_| *self.failed_folder.lock() = Some(folder.clone()))
+            }
+            room => room,
+        };
         self.syncs.lock().pack_synced(waiters, outcome);
     }
 
@@ -284,92 +339,6 @@ impl Disk {
             io::Result::Ok(files.map_ok(move |file| (name(&folder), name(&file))))
         };
         Ok(fs::read_dir(&self.dir)?.map(open).flatten_ok().map(|file| file?))
-    }
-}
-
-/// A file that is being written. Unless it is given its name, it goes away when dropped.
-pub struct NewFile {
-    file: File,
-    path: PathBuf,
-    hasher: Box<Xxh3Default>,
-    bytes: u64,
-    disk: Disk,
-}
-
-impl NewFile {
-    pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint { bytes: self.bytes, checksum: self.hasher.digest() }
-    }
-
-    /// Opens what has been written so far. The handle stays good when the file gets its name.
-    pub fn reader(&self) -> Result<StoredFile> {
-        Ok(StoredFile::whole(File::open(&self.path)?))
-    }
-
-    /// Gives the file its name, a `Disk::path`. Once this returns, it survives a loss of power.
-    pub async fn persist(self, path: PathBuf) -> Result<()> {
-        self.persist_by(SyncQueue::push, path).await
-    }
-
-    /// As `persist`, but a small file is copied into a pack, and shares its sync with the others that wait.
-    pub async fn persist_in_pack(self, path: PathBuf) -> Result<()> {
-        self.persist_by(SyncQueue::push_to_pack, path).await
-    }
-
-    async fn persist_by(
-        self,
-        push: fn(&mut SyncQueue<Self>, Self, PathBuf, Waiter, usize) -> bool,
-        path: PathBuf,
-    ) -> Result<()> {
-        let (disk, (waiter, outcome)) = (self.disk.clone(), oneshot::channel());
-        let (packs, replaces_record) = (disk.packs.clone(), disk.packs.has(&path));
-        let most_threads = Handle::current().metrics().num_workers() + SPARE_SYNC_THREADS;
-        if push(&mut disk.syncs.lock(), self, path.clone(), waiter, most_threads) {
-            memory::spawn_blocking(TheNode, move || disk.sync_until_idle());
-        }
-        outcome.await.map_err(Error::internal)??;
-        // The record may be damaged, and would hide the new file. It may also be the only durable copy until now.
-        let remove = move || path.exists() && packs.remove(&path);
-        if replaces_record {
-            memory::spawn_blocking(TheNode, remove).await.map_err(Error::internal)?;
-        }
-        Ok(())
-    }
-
-    /// Gives the file its name without waiting for the disk. It is for files that can be fetched again.
-    pub fn rename(self, path: &Path) -> Result<()> {
-        // Linux renames between directories under one lock for the whole file system, and holds it while it waits for the
-        // disk. A link locks only its folder. But it replaces no damaged file, and some file systems have no links.
-        let renamed = file_call(|| {
-            self.disk.make_folder_for(path)?;
-            fs::hard_link(&self.path, path).or_else(|_| fs::rename(&self.path, path))
-        });
-        Ok(renamed.inspect_err(|_| *self.disk.failed_folder.lock() = path.parent().map(Path::to_path_buf))?)
-    }
-}
-
-impl Write for NewFile {
-    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        #[cfg(test)]
-        if self.bytes + bytes.len() as u64 > self.disk.full_at_bytes {
-            return Err(io::ErrorKind::StorageFull.into());
-        }
-        file_call(|| DiskSpace::of(&self.disk.dir))?.check_for_segment(bytes.len() as u64)?;
-        let written = file_call(|| self.file.write(bytes))?;
-        self.hasher.update(&bytes[..written]);
-        self.bytes += written as u64;
-        Ok(written)
-    }
-
-    fn flush(&mut self) -> io::Result<()> {
-        Ok(())
-    }
-}
-
-impl Drop for NewFile {
-    fn drop(&mut self) {
-        // Whatever stays behind goes at the next start.
-        let _ = fs::remove_file(&self.path);
     }
 }
 

@@ -3,27 +3,36 @@
 // A block's differences share a least value and a width. It is the smallest block that Parquet allows.
 use vectors::{BLOCK, pack};
 
-/// DELTA_BINARY_PACKED, with one miniblock a block. None if a difference does not fit in 32 bits.
-pub(crate) fn pack_deltas(values: &[i64]) -> Option<Vec<u8>> {
-    let mut out = Vec::with_capacity(values.len() * 2);
+/// Appends DELTA_BINARY_PACKED, with one miniblock a block. None if a difference does not fit in 32 bits.
+pub(crate) fn pack_deltas(values: &[i64], out: &mut Vec<u8>) -> Option<()> {
+    let (earlier, later) = (&values[..values.len().saturating_sub(1)], values.get(1..).unwrap_or_default());
+    let (deltas, misfits) = vectors::zip_noting(earlier, later, |earlier, later| {
+        let delta = later.wrapping_sub(earlier);
+        let has_wrapped = ((later ^ earlier) & (later ^ delta)) as u64 >> 63;
+        (delta as i32, has_wrapped | (delta ^ i64::from(delta as i32)) as u64)
+    });
+    if misfits != 0 {
+        return None;
+    }
     for word in [BLOCK as u64, 1, values.len() as u64, zigzag(values.first().copied().unwrap_or(0))] {
-        put_varint(word, &mut out);
+        put_varint(word, out);
     }
-    for start in (1..values.len()).step_by(BLOCK) {
-        let mut deltas = [0; BLOCK];
-        let deltas = &mut deltas[..BLOCK.min(values.len() - start)];
-        for (delta, pair) in deltas.iter_mut().zip(values[start - 1..].windows(2)) {
-            *delta = i32::try_from(pair[1].checked_sub(pair[0])?).ok()?;
-        }
-        let least = *deltas.iter().min()?;
-        let mut above = [0; BLOCK];
-        above.iter_mut().zip(deltas).for_each(|(above, delta)| *above = delta.abs_diff(least));
-        put_varint(zigzag(least.into()), &mut out);
-        let width = width_of(&above);
-        out.push(width);
-        pack(&above, width.into(), &mut out);
-    }
-    Some(out)
+    vectors::widest(
+        #[inline(always)]
+        || {
+            for deltas in deltas.chunks(BLOCK) {
+                let (least, mut above) = (deltas.iter().copied().fold(i32::MAX, i32::min), [0; BLOCK]);
+                above.iter_mut().zip(deltas).for_each(|(above, delta)| *above = delta.wrapping_sub(least) as u32);
+                put_varint(zigzag(least.into()), out);
+                let width = width_of(&above);
+                out.push(width);
+                if width > 0 {
+                    pack(&above, width.into(), out);
+                }
+            }
+        },
+    );
+    Some(())
 }
 
 /// Reads what `pack_deltas` made, a block at a time.
@@ -96,13 +105,12 @@ pub(crate) fn unpack_offsets(input: &mut &[u8], base: i64) -> Vec<u32> {
 }
 
 /// RLE_DICTIONARY, as a single bit-packed run.
-pub(crate) fn pack_keys(mut keys: Vec<u32>) -> Vec<u8> {
+pub(crate) fn pack_keys(mut keys: Vec<u32>, out: &mut Vec<u8>) {
     let (width, eights) = (width_of(&keys).max(1), keys.len().div_ceil(8));
-    let mut out = vec![width];
-    put_varint((eights as u64) << 1 | 1, &mut out);
+    out.push(width);
+    put_varint((eights as u64) << 1 | 1, out);
     keys.resize(8 * eights, 0);
-    pack(&keys, width.into(), &mut out);
-    out
+    pack(&keys, width.into(), out);
 }
 
 pub(crate) fn unpack_keys(input: &[u8], count: usize) -> Vec<u32> {
@@ -133,6 +141,7 @@ fn take_varint(input: &mut &[u8]) -> u64 {
     }
 }
 
+#[inline(always)]
 fn width_of(values: &[u32]) -> u8 {
     (32 - values.iter().fold(0, |bits, value| bits | value).leading_zeros()) as u8
 }
@@ -152,12 +161,20 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_difference_beyond_32_bits_is_refused_although_it_may_wrap_to_a_small_one() {
+        let packs = |values: [i64; 2]| pack_deltas(&values, &mut Vec::new()).is_some();
+        assert!(packs([0, i32::MAX.into()]) && packs([0, i32::MIN.into()]));
+        assert!(!packs([0, 1 << 31]) && !packs([i64::MAX, i64::MIN]) && !packs([i64::MIN, i64::MAX]));
+    }
+
+    #[test]
     fn every_width_and_length_comes_back_as_values_and_as_offsets() {
         for (bits, count) in (0..=31).flat_map(|bits| [0, 1, 2, 128, 129, 130, 1000].map(|count| (bits, count))) {
             for base in [i64::MIN, -5, 1 << 40] {
                 let offsets: Vec<_> = (0..count).map(|at| (remix(at, bits) % (1 << bits)) as u32).collect();
                 let values: Vec<_> = offsets.iter().map(|&it| base + i64::from(it)).collect();
-                let packed = pack_deltas(&values).unwrap();
+                let mut packed = Vec::new();
+                pack_deltas(&values, &mut packed).unwrap();
                 assert_eq!(unpack_offsets(&mut &packed[..], base), offsets, "{count} of {bits} bits");
                 assert_eq!(unpack_deltas(&mut &packed[..], |value| value), values, "{count} of {bits} bits");
             }

@@ -75,36 +75,40 @@ pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
     }
 }
 
-/// Encodes an array that has no NULLs.
-pub(crate) fn encode(array: &dyn Array) -> (Encoding, Vec<u8>) {
+/// Appends the encoding of an array that has no NULLs.
+pub(crate) fn encode(array: &dyn Array, out: &mut Vec<u8>) -> Encoding {
     match Physical::of(array.data_type()) {
-        Physical::Int16 => encode_integers::<Int16Type, 4>(array, i64::from),
-        Physical::Int32 => encode_integers::<Int32Type, 4>(array, i64::from),
-        Physical::Days => encode_integers::<Date32Type, 4>(array, i64::from),
-        Physical::Int64 => encode_integers::<Int64Type, 8>(array, |v| v),
-        Physical::Timestamp { .. } => encode_integers::<TimestampMicrosecondType, 8>(array, |v| v),
+        Physical::Int16 => return encode_integers::<Int16Type, 4>(array, i64::from, out),
+        Physical::Int32 => return encode_integers::<Int32Type, 4>(array, i64::from, out),
+        Physical::Days => return encode_integers::<Date32Type, 4>(array, i64::from, out),
+        Physical::Int64 => return encode_integers::<Int64Type, 8>(array, |v| v, out),
+        Physical::Timestamp { .. } => return encode_integers::<TimestampMicrosecondType, 8>(array, |v| v, out),
         Physical::Decimal(numeric) if numeric.precision <= INT64_DIGITS => {
-            encode_integers::<Decimal128Type, 8>(array, |v| v as i64)
+            return encode_integers::<Decimal128Type, 8>(array, |v| v as i64, out);
         }
-        Physical::Decimal(_) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes),
-        Physical::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes),
-        Physical::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes),
-        Physical::Interval => encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| {
-            (i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64))
-                .to_be_bytes()
-        }),
-        Physical::Boolean => (Encoding::Plain, bitmap(array.as_boolean().values())),
         Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes => {
             let (offsets, bytes) = strings_of(array).expect("its values vary in length");
-            let lengths: Vec<_> = offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
-            let mut out = pack_deltas(&lengths).expect("two lengths differ by less than 2^31");
-            out.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
-            (Encoding::Lengths, out)
+            let (starts, ends) = (&offsets[..array.len()], &offsets[1..]);
+            let (lengths, _) = vectors::zip_noting(starts, ends, |start, end| (i64::from(end - start), 0));
+            pack_deltas(&lengths, out).expect("two lengths differ by less than 2^31");
+            let bytes = &bytes[offsets[0] as usize..offsets[array.len()] as usize];
+            out.reserve_exact(bytes.len());
+            out.extend_from_slice(bytes);
+            return Encoding::Lengths;
         }
-        Physical::Bytes16 => {
-            (Encoding::Plain, array.as_fixed_size_binary().iter().flatten().flatten().copied().collect())
+        Physical::Decimal(_) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes, out),
+        Physical::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes, out),
+        Physical::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes, out),
+        Physical::Interval => {
+            let word = |v: IntervalMonthDayNano| {
+                i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64)
+            };
+            encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| word(v).to_be_bytes(), out)
         }
+        Physical::Boolean => out.extend(bitmap(array.as_boolean().values())),
+        Physical::Bytes16 => array.as_fixed_size_binary().iter().flatten().for_each(|it| out.extend_from_slice(it)),
     }
+    Encoding::Plain
 }
 
 pub(crate) fn bitmap(bits: &BooleanBuffer) -> Vec<u8> {
@@ -113,21 +117,25 @@ pub(crate) fn bitmap(bits: &BooleanBuffer) -> Vec<u8> {
 
 fn encode_integers<T: ArrowPrimitiveType, const BYTES: usize>(
     array: &dyn Array,
-    widen: impl Fn(T::Native) -> i64,
-) -> (Encoding, Vec<u8>) {
-    let values: Vec<_> = array.as_primitive::<T>().values().iter().map(|&value| widen(value)).collect();
-    match pack_deltas(&values) {
-        // Plain values decode faster, so differences must save something to be worth it.
-        Some(packed) if packed.len() <= values.len() * BYTES * 3 / 4 => (Encoding::Deltas, packed),
-        _ => (Encoding::Plain, values.iter().flat_map(|value| value.to_le_bytes().into_iter().take(BYTES)).collect()),
+    widen: impl Fn(T::Native) -> i64 + Copy,
+    out: &mut Vec<u8>,
+) -> Encoding {
+    let (values, start) = (vectors::map(array.as_primitive::<T>().values(), widen), out.len());
+    // Plain values decode faster, so differences must save something to be worth it.
+    if pack_deltas(&values, out).is_some() && out.len() - start <= values.len() * BYTES * 3 / 4 {
+        return Encoding::Deltas;
     }
+    out.truncate(start);
+    encode_plain::<T, BYTES>(array, |value| *widen(value).to_le_bytes().first_chunk().expect("it has eight"), out);
+    Encoding::Plain
 }
 
 fn encode_plain<T: ArrowPrimitiveType, const BYTES: usize>(
     array: &dyn Array,
     bytes: impl Fn(T::Native) -> [u8; BYTES],
-) -> (Encoding, Vec<u8>) {
-    (Encoding::Plain, array.as_primitive::<T>().values().iter().flat_map(|&value| bytes(value)).collect())
+    out: &mut Vec<u8>,
+) {
+    out.extend_from_slice(vectors::map(array.as_primitive::<T>().values(), bytes).as_flattened());
 }
 
 /// A page's values, checked and uncompressed, and the rows that they belong in.

@@ -1,4 +1,8 @@
-use std::{io, ops::Range, sync::Arc};
+use std::{
+    io::{self, Write},
+    ops::Range,
+    sync::Arc,
+};
 
 use arrow::array::RecordBatch;
 use bytes::Bytes;
@@ -50,6 +54,9 @@ const LARGE_ONE_IN: u64 = 8;
 /// Arrays that wait to become pages, in all columns together. Each costs some hundred bytes however few its rows.
 const PENDING_ARRAYS: usize = 4096;
 
+/// Enough to hide the cost of a call, and of the check that the disk has room.
+const WRITTEN_AT_ONCE_BYTES: usize = 120 << 10;
+
 /// The most that Parquet puts before a page.
 const PAGE_HEADER_BYTES: usize = 64;
 
@@ -94,19 +101,33 @@ pub struct FinishedSegment {
 /// first is kept here, and nothing is written after it.
 struct Sink {
     file: NewFile,
+    /// Parquet's writer hands over 8 KiB at a time. It is empty between row groups.
+    unwritten: Vec<u8>,
     outcome: Result<()>,
 }
 
 impl io::Write for Sink {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.outcome.is_ok() {
-            self.outcome = self.file.write_all(bytes).map_err(Error::from);
+        self.unwritten.extend_from_slice(bytes);
+        if self.unwritten.len() >= WRITTEN_AT_ONCE_BYTES {
+            self.write_out();
         }
         Ok(bytes.len())
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        self.write_out();
+        self.unwritten = Vec::new();
         Ok(())
+    }
+}
+
+impl Sink {
+    fn write_out(&mut self) {
+        if self.outcome.is_ok() {
+            self.outcome = self.file.write_all(&self.unwritten).map_err(Error::from);
+        }
+        self.unwritten.clear();
     }
 }
 
@@ -177,6 +198,7 @@ impl SegmentWriter {
                 none => none.insert(start_file(self.disk.create()?, &self.table).map_err(Error::internal)?),
             };
             let chunks = write_group(file, chunks, rows).map_err(Error::internal)?;
+            file.flush()?;
             file.inner().outcome.clone()?;
             self.index.groups.push(Group { first_row: self.rows, rows, chunks });
             self.rows += rows as u64;
@@ -191,7 +213,9 @@ impl SegmentWriter {
         let encoded = model::encode(&self.index);
         let index = Extent::of(&encoded, file.bytes_written() as u64);
         file.write_all(&encoded)?;
-        let Sink { file, outcome } = file.into_inner().map_err(Error::internal)?;
+        let mut sink = file.into_inner().map_err(Error::internal)?;
+        sink.flush()?;
+        let Sink { file, outcome, .. } = sink;
         outcome?;
 
         let mut columns = vec![Bounds::default(); self.table.columns.len().min(SUMMARIZED_COLUMNS)];
@@ -273,7 +297,11 @@ fn start_file(file: NewFile, table: &Table) -> Result<SerializedFileWriter<Sink>
     let version = KeyValue::new("shardline.format".into(), SEGMENT.version.to_string());
     let properties = WriterProperties::builder().set_writer_version(WriterVersion::PARQUET_2_0);
     let properties = properties.set_key_value_metadata(Some(vec![version])).build();
-    SerializedFileWriter::new(Sink { file, outcome: Ok(()) }, Arc::new(schema), Arc::new(properties))
+    SerializedFileWriter::new(
+        Sink { file, unwritten: Vec::new(), outcome: Ok(()) },
+        Arc::new(schema),
+        Arc::new(properties),
+    )
 }
 
 fn write_group(

@@ -1,10 +1,15 @@
-//! An open segment, which is a whole file or a part of a pack.
+//! An open segment, which is a whole file, a part of a pack, or still in memory.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::Path,
+};
 
 use memory::file_call;
 use model::Result;
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use crate::{Fingerprint, damaged};
 
@@ -12,10 +17,15 @@ use crate::{Fingerprint, damaged};
 const READ_BYTES: u64 = 64 << 10;
 
 pub struct StoredFile {
-    file: File,
+    bytes_in: Place,
     start: u64,
     /// None if it ends with the file.
     bytes: Option<u64>,
+}
+
+enum Place {
+    File(File),
+    Memory(Vec<u8>),
 }
 
 /// Opens a file that should be there. A missing file is damage, never an empty segment.
@@ -28,7 +38,11 @@ pub fn open_file(path: &Path) -> Result<StoredFile> {
 
 impl StoredFile {
     pub(crate) fn whole(file: File) -> Self {
-        Self { file, start: 0, bytes: None }
+        Self { bytes_in: Place::File(file), start: 0, bytes: None }
+    }
+
+    pub(crate) fn in_memory(bytes: Vec<u8>) -> Self {
+        Self { bytes_in: Place::Memory(bytes), start: 0, bytes: None }
     }
 
     pub(crate) fn part(self, start: u64, bytes: u64) -> Self {
@@ -36,25 +50,32 @@ impl StoredFile {
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, self.start + offset)
+        match &self.bytes_in {
+            Place::File(file) => file.read_exact_at(buffer, self.start + offset),
+            Place::Memory(bytes) => bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer),
+        }
     }
 
     /// Reads all of it, from the disk: the kernel's cache can stay sound long after the disk's copy has gone bad.
     pub fn fingerprint(&self) -> Result<Fingerprint> {
+        let file = match &self.bytes_in {
+            Place::File(file) => file,
+            Place::Memory(bytes) => return Ok(Fingerprint { bytes: bytes.len() as u64, checksum: xxh3_64(bytes) }),
+        };
         // The kernel keeps whatever page, of any size, is not wholly within a range. So all of a pack's are dropped.
         #[cfg(target_os = "linux")]
-        nix::fcntl::posix_fadvise(&self.file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)
+        nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED)
             .map_err(io::Error::from)?;
         // Reading ahead would fetch the other segments again for each one that is checked.
         #[cfg(target_os = "linux")]
         if self.bytes.is_some() {
-            nix::fcntl::posix_fadvise(&self.file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)
+            nix::fcntl::posix_fadvise(file, 0, 0, nix::fcntl::PosixFadviseAdvice::POSIX_FADV_RANDOM)
                 .map_err(io::Error::from)?;
         }
         let (mut buffer, mut hasher, mut bytes) = (vec![0; READ_BYTES as usize], Xxh3Default::new(), 0);
         loop {
             let wanted = self.bytes.map_or(READ_BYTES, |all| READ_BYTES.min(all - bytes)) as usize;
-            match file_call(|| self.file.read_at(&mut buffer[..wanted], self.start + bytes))? {
+            match file_call(|| file.read_at(&mut buffer[..wanted], self.start + bytes))? {
                 0 => return Ok(Fingerprint { bytes, checksum: hasher.digest() }),
                 read => {
                     hasher.update(&buffer[..read]);
