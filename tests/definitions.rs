@@ -24,7 +24,7 @@ async fn a_new_definition_conflicts_with_what_would_escape_it_whichever_commits_
         ("ALTER TABLE t ALTER b SET NOT NULL", insert),
         ("ALTER TABLE t ADD c int NOT NULL", insert),
         ("ALTER TABLE t ADD c int CHECK (c IS NOT NULL)", insert),
-        ("ALTER TABLE t ADD c int DEFAULT 7", insert),
+        ("ALTER TABLE t ADD c int DEFAULT 7 + random()::int * 0", insert),
         ("ALTER TABLE t ALTER a TYPE text", insert),
         ("TRUNCATE t RESTART IDENTITY; INSERT INTO t VALUES (2)", insert),
         ("ALTER TABLE t DROP a", view),

@@ -7,6 +7,7 @@ mod activity;
 mod admission;
 mod advice;
 mod alter;
+mod alter_in_place;
 mod backup;
 mod benchmarks;
 mod browsing;

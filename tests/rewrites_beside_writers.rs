@@ -11,10 +11,12 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::harness::{Client, Cluster, patiently, refusal};
 
-const CHANGES: [&str; 8] = [
+const CHANGES: [&str; 10] = [
     "SET DISTRIBUTED BY (v)",
     "ALTER id TYPE bigint",
     "ADD w int DEFAULT 7",
+    "ALTER id TYPE bigint USING id",
+    "ADD s float8 DEFAULT random()",
     "SET DISTRIBUTED RANDOMLY",
     "CLUSTER BY (v)",
     "SET DISTRIBUTED REPLICATED",
@@ -98,7 +100,7 @@ async fn a_transaction_whose_rewrite_took_later_rows_commits_them_but_cannot_rea
             other.run(write).await;
             patiently(altering.simple_query(&format!("ALTER TABLE t {change}"))).await
         };
-        rewrite_after("INSERT INTO t VALUES (0, 1)", "ALTER v TYPE bigint").await.unwrap();
+        rewrite_after("INSERT INTO t VALUES (0, 1)", "ALTER v TYPE bigint USING v").await.unwrap();
         assert_eq!(altering.state("SELECT count(*) FROM t").await, "40001");
         altering.run("ROLLBACK").await;
 
@@ -111,7 +113,7 @@ async fn a_transaction_whose_rewrite_took_later_rows_commits_them_but_cannot_rea
         altering.run("COMMIT").await;
         assert_eq!(other.row("SELECT count(*), sum(v) FROM t").await, format!("{}|{}", rows / 2 + 1, rows * 5 + 20));
 
-        rewrite_after("TRUNCATE t", "ADD w int DEFAULT 1").await.unwrap();
+        rewrite_after("TRUNCATE t", "ADD w float8 DEFAULT random()").await.unwrap();
         assert_eq!(altering.state("COMMIT").await, "40001");
     }
 }
@@ -127,7 +129,7 @@ async fn a_rewrite_does_not_let_its_transaction_discard_rows_that_it_has_not_see
         for (id, discard) in (-3..).zip(["TRUNCATE t", "DROP TABLE t", "ALTER TABLE t DROP note"]) {
             archiving.run("BEGIN; INSERT INTO archive SELECT id, note FROM t").await;
             other.run(&format!("INSERT INTO t VALUES ({id}, 1, 'new')")).await;
-            let rest = format!("ALTER TABLE t ALTER v TYPE bigint; {discard}; COMMIT");
+            let rest = format!("ALTER TABLE t ALTER v TYPE bigint USING v; {discard}; COMMIT");
             assert!(!commits(&archiving, &rest).await, "{discard}");
             archiving.run("ROLLBACK").await;
         }

@@ -60,6 +60,7 @@ pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alt
             run.spool(query).await?;
         }
         OldRows::Rewrite(steps, query) => {
+            new.properties.missing_values.clear();
             let new = Arc::new(Table { id: run.scope.node.catalog.reserve_table_id().await?, ..new });
             let copy = rewrite::Copy { old: &old, new: &new, steps, query };
             let Copied { written, read, unchanged } = Box::pin(copy.run(run, transaction)).await?;

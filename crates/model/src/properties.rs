@@ -9,7 +9,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterVersion, FullName, TableId, Type, Version, ViewClock,
+    ClusterVersion, FullName, TableId, Type, Value, Version, ViewClock,
     acl::Acl,
     dependencies::Needed,
     enums::Labels,
@@ -68,6 +68,8 @@ pub struct Properties {
     pub to_primary_key: BTreeSet<String>,
     /// The columns whose collation is C, under which only ASCII has cases and classes.
     pub in_c: BTreeSet<usize>,
+    /// For each column that was added with a constant default, what the rows that do not store it have in it. It is not NULL.
+    pub missing_values: BTreeMap<usize, Value>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -99,6 +101,7 @@ enum Property {
     InC(usize),
     MissingPartition(FullName),
     ToPrimaryKey(String),
+    MissingValue(usize, Value),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -237,7 +240,11 @@ impl Properties {
             to_primary_key,
             in_c,
             missing_partitions,
+            missing_values,
         } = self;
+        if !missing_values.is_empty() {
+            return ClusterVersion::V7;
+        }
         if !missing_partitions.is_empty() || row_security.is_some() && partition_bound.is_some() {
             return ClusterVersion::V4;
         }
@@ -357,6 +364,7 @@ impl From<Vec<Property>> for Properties {
                 Property::ActingReferences(count) => all.acting_references = count,
                 Property::Needs(needed) => drop(all.needs.insert(needed)),
                 Property::ToPrimaryKey(name) => drop(all.to_primary_key.insert(name)),
+                Property::MissingValue(column, value) => drop(all.missing_values.insert(column, value)),
                 Property::InC(column) => drop(all.in_c.insert(column)),
             }
         }
@@ -393,6 +401,7 @@ impl From<Properties> for Vec<Property> {
             to_primary_key,
             in_c,
             missing_partitions,
+            missing_values,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -421,6 +430,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(to_primary_key.into_iter().map(Property::ToPrimaryKey));
         stored.extend(in_c.into_iter().map(Property::InC));
         stored.extend(missing_partitions.into_iter().map(Property::MissingPartition));
+        stored.extend(missing_values.into_iter().map(|(column, value)| Property::MissingValue(column, value)));
         stored
     }
 }

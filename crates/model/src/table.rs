@@ -196,12 +196,18 @@ impl Table {
     }
 
     /// Whether a write that was made for `earlier` is still the one that its statement means, and still valid. It is not
-    /// after a change of a name, a column or a sequence, nor under a constraint that it was never tested against.
+    /// after a change of a name, a column or a sequence, nor under a constraint that it was never tested against. A
+    /// wider number is no such change, since the write's rows read as that.
     pub fn takes_writes_for(&self, earlier: &Self) -> bool {
         let (now, then) = (&self.properties, &earlier.properties);
-        let added = self.columns.strip_prefix(&earlier.columns[..]);
+        let takes = |(at, column): (usize, &TableColumn)| match earlier.columns.get(at) {
+            Some(old) if old.ty.is_narrower_than(column.ty) => *column == TableColumn { ty: column.ty, ..old.clone() },
+            Some(old) => column == old,
+            None => !column.not_null || now.missing_values.contains_key(&at),
+        };
         self.is_called(&earlier.full_name())
-            && added.is_some_and(|added| added.iter().all(|column| !column.not_null))
+            && self.columns.len() >= earlier.columns.len()
+            && self.columns.iter().enumerate().all(takes)
             && now.checks.iter().all(|(name, check)| then.checks.get(name) == Some(check))
             && now.sequences == then.sequences
             && now.partitioned.iter().zip(&then.partitioned).all(|(now, then)| now.covers(then))

@@ -94,6 +94,15 @@ impl Type {
         matches!(self, Self::Numeric(_) | Self::LongNumeric)
     }
 
+    /// Whether `other` is a number of more digits, as which this type's stored values can be read. They hash alike.
+    pub fn is_narrower_than(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::SmallInt, Self::Integer | Self::BigInt) | (Self::Integer, Self::BigInt) => true,
+            (Self::Numeric(old), Self::Numeric(new)) => old.scale == new.scale && old.precision < new.precision,
+            _ => false,
+        }
+    }
+
     pub fn is_padded(self) -> bool {
         matches!(self, Self::Char(_) | Self::Bpchar)
     }

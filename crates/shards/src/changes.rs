@@ -75,7 +75,8 @@ impl Shards {
         let read = self.0.catalog.at(version).await?;
         let (table, then) = (snapshot.table_by_id(table).zip(read.table_by_id(table)))
             .ok_or_else(|| Error::internal(format!("version {} has no table {table}", read.version())))?;
-        let widened = Table { columns: table.columns.clone(), ..Table::clone(&then) };
+        let mut widened = Table { columns: table.columns.clone(), ..Table::clone(&then) };
+        widened.properties.missing_values.clone_from(&table.properties.missing_values);
         let read = read.with_uncommitted(&[Change::AlterTable(Arc::new(widened))])?;
 
         if table.distribution == Distribution::Replicated {

@@ -147,7 +147,8 @@ impl Shards {
     ) -> Result<(Vec<Batches>, Arc<Groups>)> {
         let unknown = || Error::internal(format!("version {} has no table {table}", snapshot.version()));
         let table = snapshot.table_by_id(table).ok_or_else(unknown)?;
-        let mut request = request.testing_each_id(table.columns.len()).looking_up(table.key());
+        let mut request =
+            request.with_missing_values(&table).testing_each_id(table.columns.len()).looking_up(table.key());
         match table.distribution {
             Distribution::Replicated => shards = vec![snapshot.home_shard(table.id).id],
             Distribution::Hashed(_) if shards.len() == snapshot.shard_map().shards.len() => {}
@@ -214,7 +215,7 @@ impl Shards {
         let stored = narrowed(table, self.0.scanner.used_columns(files.clone(), repair.clone()).await?);
         let mut columns = stored_columns(table, SegmentKind::Compacted);
         columns.drain(stored.columns.len()..table.columns.len());
-        let request = request_for(&columns)?;
+        let request = request_for(&columns)?.with_missing_values(table);
         Ok((stored, self.0.scanner.scan(files, request, 1, account, repair)?.0.remove(0)))
     }
 

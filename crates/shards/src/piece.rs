@@ -139,7 +139,9 @@ pub(crate) fn request_for(columns: &[(usize, Column)]) -> Result<ScanRequest> {
 /// them, and a column that was added at no cost should not cost a value for each row when the rows are rewritten.
 pub(crate) fn narrowed(table: &Table, used_columns: usize) -> Table {
     let key = if let Distribution::Hashed(key) = &table.distribution { &key[..] } else { &[] };
-    let width = key.iter().map(|position| position + 1).fold(used_columns.max(1), usize::max);
+    // A column with a missing value would read as that.
+    let needed = key.iter().chain(table.properties.missing_values.keys());
+    let width = needed.map(|position| position + 1).fold(used_columns.max(1), usize::max);
     Table { columns: table.columns.iter().take(width).cloned().collect(), ..table.clone() }
 }
 

@@ -5,7 +5,7 @@
 //! less than a tenth of the table: statistics decide costs and never answers.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -101,7 +101,7 @@ impl Shards {
         snapshot.stats_version(table).and_then(|version| {
             let types = column_types(snapshot, table);
             let finish = |mut rows: Collector| {
-                rows.fit(&types);
+                rows.fit_with(&types, &missing_values(snapshot, table));
                 rows.finish()
             };
             let decode = || {
@@ -207,7 +207,7 @@ impl Shards {
         if let Some(published) = latest.stats(table) {
             let (mut published, types) = (model::decode::<Collector>(&published)?, column_types(latest, table));
             // An ANALYZE may have seen a column that its transaction never committed.
-            published.fit(&types);
+            published.fit_with(&types, &missing_values(latest, table));
             rows.merge(published);
         }
         self.publish_statistics(table, rows).await
@@ -223,6 +223,10 @@ fn unless_late<T>(read: impl FnOnce() -> T) -> Result<T> {
 
 fn column_types(snapshot: &Snapshot, table: TableId) -> Vec<Type> {
     snapshot.table_by_id(table).iter().flat_map(|table| &table.columns).map(|column| column.ty).collect()
+}
+
+fn missing_values(snapshot: &Snapshot, table: TableId) -> BTreeMap<usize, Value> {
+    snapshot.table_by_id(table).map(|table| table.properties.missing_values.clone()).unwrap_or_default()
 }
 
 /// Supposes that the rows that came or went are like the rest: a key stays a key, and other columns gain no values.

@@ -55,6 +55,11 @@ pub trait Schema {
         false
     }
 
+    /// False until all nodes' builds can read stored rows with a wider number, or with `Properties::missing_values`.
+    fn reads_old_rows_anew(&self) -> bool {
+        false
+    }
+
     fn schema_comment(&self, _name: &str) -> Option<String> {
         None
     }

@@ -1,5 +1,7 @@
+use std::collections::BTreeMap;
+
 use arrow::array::RecordBatch;
-use model::{Result, TableStats, Type};
+use model::{Result, TableStats, Type, Value};
 use serde::{Deserialize, Serialize};
 
 use crate::{Sketch, frequent::COUNTERS, sample::Sample, sketch::Grain};
@@ -53,21 +55,30 @@ impl Collector {
     }
 
     /// Makes it a summary of the same rows with these columns. Those that it lacks, or has in another type, are NULL.
-    pub fn fit(&mut self, types: &[Type]) {
+    fn fit(&mut self, types: &[Type]) {
+        self.fit_with(types, &BTreeMap::new());
+    }
+
+    /// As `fit`. Those that it lacks have these values, by their positions.
+    pub fn fit_with(&mut self, types: &[Type], missing_values: &BTreeMap<usize, Value>) {
         if self.types == types {
             return;
         }
-        let kept = self.types.iter().zip(types).take_while(|(ours, theirs)| ours == theirs).count();
-        let rows = self.rows();
+        let is_kept = |(ours, theirs): &(&Type, &Type)| ours == theirs || ours.is_narrower_than(**theirs);
+        let (kept, rows) = (self.types.iter().zip(types).take_while(is_kept).count(), self.rows());
+        let added =
+            Vec::from_iter((kept..types.len()).map(|at| missing_values.get(&at).cloned().unwrap_or(Value::Null)));
+        let sketch = |(at, value)| Sketch::with_grain(grain(at)).repeating(&Value::to_array(types[at], [value]), rows);
         self.columns.truncate(kept);
-        self.columns.extend((kept..types.len()).map(|at| Sketch::with_grain(grain(at)).with_nulls(rows)));
-        self.sample.fit(kept, types.len());
+        self.columns.extend((kept..).zip(&added).map(sketch));
+        self.sample.fit(kept, &added);
         self.types = types.to_vec();
     }
 
-    /// `other` summarizes other rows of the same table, which may have gained columns between the two.
+    /// `other` summarizes other rows of the same table, whose columns may have become more or wider between the two.
     pub fn merge(&mut self, mut other: Self) {
-        if other.types.len() > self.types.len() {
+        let is_wider = self.types.iter().zip(&other.types).any(|(ours, &theirs)| ours.is_narrower_than(theirs));
+        if other.types.len() > self.types.len() || is_wider {
             self.fit(&other.types)
         } else {
             other.fit(&self.types)
@@ -110,7 +121,7 @@ mod tests {
         array::{AsArray, Int64Array, StringArray},
         datatypes::Int64Type,
     };
-    use model::{Value, schema_of};
+    use model::schema_of;
 
     use super::*;
 

@@ -94,6 +94,10 @@ impl Frequent {
         self.keep(COUNTERS, 0);
     }
 
+    pub fn multiply(&mut self, times: u64) {
+        self.counters.iter_mut().for_each(|it| (it.rows, it.credit) = (it.rows * times, it.credit * times));
+    }
+
     /// Keeps the `count` commonest values that have at least `least_rows`, commonest first.
     pub fn keep(&mut self, count: usize, least_rows: u64) {
         self.counters.retain(|counter| counter.rows >= least_rows);

@@ -153,7 +153,7 @@ mod tests {
             "é",
         ];
         for pair in texts.into_iter().flat_map(|one| texts.map(|other| [one, other])) {
-            assert_eq!(extreme_texts(pair.into_iter()), extremes(pair.into_iter()));
+            assert_eq!(extreme_texts(&StringArray::from(pair.to_vec())), extremes(pair.into_iter()));
         }
     }
 

@@ -59,17 +59,17 @@ impl Sample {
         }
     }
 
-    /// Keeps the first `kept` columns, and adds NULLs up to `columns`.
-    pub fn fit(&mut self, kept: usize, columns: usize) {
-        self.limit_rows = self.limit_rows.min(Self::new(columns, 0).limit_rows);
+    /// Keeps the first `kept` columns, and gives each row the `added` values.
+    pub fn fit(&mut self, kept: usize, added: &[Value]) {
+        self.limit_rows = self.limit_rows.min(Self::new(kept + added.len(), 0).limit_rows);
         while self.rows.len() > self.limit_rows {
             let dropped = self.below(self.rows.len() as u64);
             self.rows.swap_remove(dropped);
         }
         for row in &mut self.rows {
             let mut values: Vec<Value> = model::decode(row).unwrap_or_default();
-            values.truncate(kept);
-            values.resize(columns, Value::Null);
+            values.resize(kept, Value::Null);
+            values.extend_from_slice(added);
             *row = model::encode(&values).to_vec();
         }
     }

@@ -41,9 +41,15 @@ impl Sketch {
         Self { grain, rows: 0, nulls: 0, bytes: 0, range: None, distinct, frequent: Frequent::default() }
     }
 
-    /// Of a column that was added to a table with this many rows.
-    pub(crate) fn with_nulls(self, rows: u64) -> Self {
-        Self { rows, nulls: rows, ..self }
+    /// Of a column that was added to a table with this many rows, which all have the one value of `array`.
+    pub(crate) fn repeating(mut self, array: &ArrayRef, rows: u64) -> Self {
+        if rows > 0 && array.is_valid(0) {
+            self.add(array);
+            self.frequent.multiply(rows);
+            Self { rows, bytes: self.bytes * rows, ..self }
+        } else {
+            Self { rows, nulls: rows, ..self }
+        }
     }
 
     pub(crate) fn rows(&self) -> u64 {

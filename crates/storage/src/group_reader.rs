@@ -1,7 +1,7 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, new_null_array},
+    array::{ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch},
     buffer::BooleanBuffer,
     datatypes::SchemaRef,
 };
@@ -10,7 +10,7 @@ use model::{BATCH_BYTES, Error, Result, Type, form};
 use crate::{
     ScanRequest, SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
-    index::{Bounds, Chunk, Group},
+    index::{Chunk, Group},
     prune::Holds,
     request::{Check, Condition},
 };
@@ -39,7 +39,9 @@ impl<'a> GroupReader<'a> {
         }
         let mut open = Vec::new();
         for condition in &request.conditions {
-            let bounds = |position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds);
+            let bounds = |position| {
+                chunk(file, group, position).map_or_else(|| request.missing.bounds(position), |it| &it.bounds)
+            };
             let holds = match &condition.check {
                 Check::Ids(filter) => filter.holds(file, group),
                 _ => condition.test.holds(&bounds),
@@ -65,7 +67,9 @@ impl<'a> GroupReader<'a> {
         let widest =
             |chunk: &Chunk| chunk.pages.iter().map(|page| page.memory_bytes.div_ceil(page.rows) as usize).max();
         let unstored = self.chunks.iter().filter(|chunk| chunk.is_none()).count();
-        let row_bytes = self.stored().filter_map(widest).sum::<usize>() + unstored * size_of::<i64>();
+        let row_bytes = self.stored().filter_map(widest).sum::<usize>()
+            + unstored * size_of::<i64>()
+            + if unstored > 0 { self.request.missing.row_bytes() } else { 0 };
         let most_rows = (BATCH_BYTES / row_bytes.max(1)).max(1);
         let steps = self.group.rows.div_ceil(most_rows);
         self.group.rows.div_ceil(steps)
@@ -160,7 +164,7 @@ impl<'a> GroupReader<'a> {
         let read = |&column: &usize| match (&mut self.chunks[column], &selection.mask) {
             (Some(chunk), _) => chunk.read(selection, source),
             (None, _) if self.request.columns[column].0 < self.file.table_columns => {
-                Ok(new_null_array(&self.request.columns[column].1.arrow(), selection.rows))
+                self.request.missing.column(self.request.columns[column], selection.rows)
             }
             (None, _) if self.request.columns[column].0 == self.file.table_columns => {
                 Ok(Arc::new(Int64Array::from_value(self.file.ids.first.write as i64, selection.rows)) as ArrayRef)

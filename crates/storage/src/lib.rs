@@ -17,6 +17,7 @@ mod in_memory;
 mod index;
 mod key_index;
 mod keys;
+mod missing;
 mod new_file;
 mod packing;
 mod packs;

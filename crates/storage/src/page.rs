@@ -150,7 +150,13 @@ pub(crate) struct Encoded<'a> {
 impl Encoded<'_> {
     pub fn decode(mut self) -> Result<ArrayRef> {
         let (int32, int64) = (|bytes| i64::from(i32::from_le_bytes(bytes)), i64::from_le_bytes);
+        // The column may have been widened since, and only the length of a plain page tells.
+        let has_width = |bytes: usize| self.encoding == Encoding::Plain && self.bytes.len() == bytes * self.values();
         Ok(match self.ty.physical() {
+            Physical::Int64 if has_width(4) => self.integers::<Int64Type, 4>(int32, |v| v),
+            Physical::Decimal(numeric) if numeric.precision > INT64_DIGITS && !has_width(16) => {
+                self.integers::<Decimal128Type, 8>(int64, i128::from)
+            }
             Physical::Int16 => self.integers::<Int16Type, 4>(int32, |v| v as i16),
             Physical::Int32 if self.encoding == Encoding::Deltas => self.summed::<Int32Type>(),
             Physical::Days if self.encoding == Encoding::Deltas => self.summed::<Date32Type>(),
@@ -258,6 +264,9 @@ pub(crate) fn widen(ty: Type, base: i64, offsets: &[u32], nulls: Option<NullBuff
         Physical::Int32 => array::<Int32Type>(ty, vectors::map(offsets, narrow), nulls),
         Physical::Days => array::<Date32Type>(ty, vectors::map(offsets, narrow), nulls),
         Physical::Int64 => array::<Int64Type>(ty, wide(), nulls),
+        Physical::Decimal(numeric) if numeric.precision > INT64_DIGITS => {
+            array::<Decimal128Type>(ty, vectors::map(&wide(), i128::from), nulls)
+        }
         Physical::Decimal(_) => array::<Decimal64Type>(ty, wide(), nulls),
         _ => array::<TimestampMicrosecondType>(ty, wide(), nulls),
     }

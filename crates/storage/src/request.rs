@@ -10,6 +10,7 @@ use model::{Column, Error, Expr, Result, Type, schema_of};
 use crate::{
     index::Bounds,
     keys::{self, Keys},
+    missing::MissingValues,
     prune::{Holds, Test},
 };
 
@@ -41,6 +42,7 @@ pub struct ScanRequest {
     pub(crate) takes_any_form: bool,
     /// As `within` was given them.
     pub(crate) key_ranges: Option<Vec<(u64, u64)>>,
+    pub(crate) missing: MissingValues,
 }
 
 /// Given the keys of some rows, which may have any form, it marks those that may be of use. A scan is free to deliver others too.
@@ -145,7 +147,13 @@ impl ScanRequest {
             schema: schema_of(delivered.iter().map(|column| column.ty)),
             takes_any_form: false,
             key_ranges: None,
+            missing: MissingValues::default(),
         })
+    }
+
+    /// For a table that may have gained columns with defaults. Without it, a column that a segment lacks is NULL.
+    pub fn with_missing_values(self, table: &model::Table) -> Self {
+        Self { missing: MissingValues::of(table), ..self }
     }
 
     /// Lets the scan deliver dictionaries and narrow decimals as they are stored.

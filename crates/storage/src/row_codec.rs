@@ -12,7 +12,7 @@ use arrow::{
     datatypes::DataType,
     util::bit_util::{get_bit, set_bit},
 };
-use model::{Error, Physical, Result, SqlState, Type, form::flatten};
+use model::{Error, Physical, Result, SqlState, Table, Type, Value, form::flatten};
 
 pub struct RowEncoder(Vec<(Layout, ArrayData)>);
 
@@ -29,6 +29,8 @@ struct ColumnDecoder {
     /// A boolean takes a byte here.
     values: MutableBuffer,
     offsets: Vec<i64>,
+    /// For the rows that lack the column, if it is not NULL in those: the encoding of the value.
+    missing: Option<Vec<u8>>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,11 +96,7 @@ impl RowDecoder {
     }
 
     /// It gives the columns at other positions as untyped NULLs. It has room for `rows`, and grows beyond that.
-    pub fn of_some_columns(
-        types: impl IntoIterator<Item = Type>,
-        is_read: impl Fn(usize) -> bool,
-        rows: usize,
-    ) -> Self {
+    fn of_some_columns(types: impl IntoIterator<Item = Type>, is_read: impl Fn(usize) -> bool, rows: usize) -> Self {
         let column = |(position, ty): (usize, Type)| {
             let layout = Layout::of(ty.physical());
             (layout, is_read(position).then(|| ColumnDecoder::new(ty, layout, rows)))
@@ -106,7 +104,20 @@ impl RowDecoder {
         Self { columns: types.into_iter().enumerate().map(column).collect(), rows: 0 }
     }
 
-    /// `encoded` must be exactly so many rows of the first `columns` columns. The other columns are NULL.
+    /// As `of_some_columns`. Rows that lack a column get its missing value.
+    pub fn of_table(table: &Table, is_read: impl Fn(usize) -> bool, rows: usize) -> Self {
+        let mut decoder = Self::of_some_columns(table.columns.iter().map(|column| column.ty), is_read, rows);
+        for (&position, value) in &table.properties.missing_values {
+            if let (_, Some(column)) = &mut decoder.columns[position] {
+                let mut row = Vec::new();
+                RowEncoder::new(&[Value::to_array(table.columns[position].ty, [value])]).encode(0, &mut row);
+                column.missing = Some(row.split_off(1));
+            }
+        }
+        decoder
+    }
+
+    /// `encoded` must be exactly so many rows of the first `columns` columns.
     pub fn push(&mut self, encoded: &[u8], rows: usize, columns: usize) -> Result<()> {
         if self.push_first(encoded, rows, columns)?.is_empty() { Ok(()) } else { Err(misfit()) }
     }
@@ -116,6 +127,17 @@ impl RowDecoder {
         let mut push_row = || {
             let valid = encoded.split_off(..columns.div_ceil(8))?;
             for (position, (layout, column)) in self.columns.iter_mut().enumerate() {
+                if position >= columns
+                    && let Some(column) = column
+                    && let Some(missing) = column.missing.take()
+                {
+                    let mut bytes = &missing[..];
+                    let integer = take_integer(&mut bytes)?;
+                    column.nulls.append(true);
+                    column.push(*layout, integer, bytes);
+                    column.missing = Some(missing);
+                    continue;
+                }
                 let is_valid = position < columns && get_bit(valid, position);
                 let integer = if is_valid { take_integer(&mut encoded)? } else { 0 };
                 let bytes =
@@ -137,7 +159,7 @@ impl RowDecoder {
     pub fn finish(self) -> Result<Vec<ArrayRef>> {
         let unread: ArrayRef = Arc::new(NullArray::new(self.rows));
         let array = |(layout, column)| {
-            let Some(ColumnDecoder { ty, mut nulls, values, offsets }) = column else { return Ok(unread.clone()) };
+            let Some(ColumnDecoder { ty, mut nulls, values, offsets, .. }) = column else { return Ok(unread.clone()) };
             let buffers = match layout {
                 Layout::Bit => vec![BooleanBuffer::collect_bool(self.rows, |row| values[row] != 0).into_inner()],
                 Layout::Fixed(_) => vec![values.into()],
@@ -162,7 +184,7 @@ impl ColumnDecoder {
             offsets.push(0);
         }
         let values = MutableBuffer::new(rows * if let Layout::Fixed(width) = layout { width } else { 1 });
-        Self { ty: ty.arrow(), nulls: NullBufferBuilder::new(rows), values, offsets }
+        Self { ty: ty.arrow(), nulls: NullBufferBuilder::new(rows), values, offsets, missing: None }
     }
 
     fn push(&mut self, layout: Layout, integer: i128, bytes: &[u8]) {

@@ -59,8 +59,8 @@ pub struct Scanner {
     key_hashes: Arc<Cache<within::Keyed, Arc<[u64]>>>,
     /// By the column's position.
     key_indexes: Arc<HotCache<(Fingerprint, usize), Arc<KeyIndex>>>,
-    /// Decoded, by their offsets in the file.
-    pages: Arc<HotCache<(Fingerprint, u64), ArrayRef>>,
+    /// Decoded, by their offsets in the file and the types that they were read as.
+    pages: Arc<HotCache<(Fingerprint, u64, Type), ArrayRef>>,
     packs: Arc<Packs>,
 }
 
@@ -81,7 +81,8 @@ pub struct SegmentFile {
     /// column of the key.
     pub part_key: Vec<(usize, Type)>,
     pub summary: Bytes,
-    /// How many columns the table has now. The rows' ids come after them, and those that the file lacks are NULL.
+    /// How many columns the table has now. The rows' ids come after them, and those that the file lacks are NULL or have a
+    /// missing value.
     pub table_columns: usize,
 }
 

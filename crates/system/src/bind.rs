@@ -183,6 +183,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V3
     }
 
+    fn reads_old_rows_anew(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
+    }
+
     fn records_needs(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V4
     }

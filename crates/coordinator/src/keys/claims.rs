@@ -259,7 +259,8 @@ impl Checker {
 
 /// Gives the transaction's `table` the columns that it has gained by `now`, without which others' rows cannot be read.
 fn widen(view: &mut View, table: &mut Arc<Table>, now: &Table) -> Result<()> {
-    if now.columns.len() <= table.columns.len() {
+    let is_retyped = table.columns.iter().zip(&now.columns).any(|(ours, now)| ours.ty.is_narrower_than(now.ty));
+    if now.columns.len() <= table.columns.len() && !is_retyped {
         return Ok(());
     } else if !now.columns.starts_with(&table.columns) {
         return Err(concurrent_update().with_detail(format!("Table \"{}\" was altered.", table.name)));

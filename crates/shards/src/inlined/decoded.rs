@@ -2,15 +2,18 @@
 //!
 //! A commit brings a shard a row or two. Adding each to a batch would copy all of its columns, so they wait in the tail.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU64, Ordering::Relaxed},
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use arrow::compute::concat;
 use catalog::{Inlined, Wanted};
 use memory::{Account, Cache};
-use model::{BATCH_BYTES, BATCH_ROWS, Result, Table, TableId, Type, Version};
+use model::{BATCH_BYTES, BATCH_ROWS, Result, Table, TableId, Type, Value, Version};
 use storage::{DeletedIds, HeldRows};
 
 use super::encoded::{Columns, Runs, decode_runs, runs_of};
@@ -50,6 +53,8 @@ pub(super) struct Decoded {
     /// It rises in place over commits that do nothing within the range, as most do.
     through: AtomicU64,
     types: Arc<[Type]>,
+    /// A transaction may have added a column with other ones than were committed later.
+    missing_values: BTreeMap<usize, Value>,
     pub settled: Arc<Settled>,
     pub tail: Arc<Tail>,
 }
@@ -112,7 +117,10 @@ impl Shards {
             key.after = Some(after);
             known = entries.get(key);
         }
-        let known = known.filter(|known| known.after == after && types().eq(known.types.iter().copied()));
+        let missing_values = &table.properties.missing_values;
+        let known = known.filter(|known| {
+            known.after == after && types().eq(known.types.iter().copied()) && known.missing_values == *missing_values
+        });
         let mut through = known.as_ref().map_or(after, |known| Version(known.through.load(Relaxed)));
         let (mut settled, mut tail) = match known {
             Some(known) if through >= wanted.through => return Ok(known),
@@ -142,7 +150,14 @@ impl Shards {
             Some(known) => known.types.clone(),
             None => types().collect(),
         };
-        let decoded = Arc::new(Decoded { after, through: through.0.into(), types, settled, tail });
+        let decoded = Arc::new(Decoded {
+            after,
+            through: through.0.into(),
+            types,
+            missing_values: missing_values.clone(),
+            settled,
+            tail,
+        });
         entries.replace(key, decoded.clone(), decoded.memory_bytes());
         Ok(decoded)
     }

@@ -142,7 +142,7 @@ pub(super) fn decode_runs<'a>(
             return Ok(None);
         }
         memory::check()?;
-        let mut decoder = RowDecoder::of_some_columns(table.columns.iter().map(|it| it.ty), &is_read, rows);
+        let mut decoder = RowDecoder::of_table(table, &is_read, rows);
         let mut versions = Vec::with_capacity(rows);
         let [mut writes, mut numbers] = [(); 2].map(|()| Vec::with_capacity(rows));
         let mut begun = begun.as_ref().map(|(run, values)| (*run, &values[..]));

@@ -51,7 +51,7 @@ impl Kept {
     /// Each of the table's columns, for all rows that were added, deleted since or not. Only those of its keys have values.
     pub fn key_columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
         let is_key = |at| table.properties.enforced_keys().any(|(_, key)| key.columns.contains(&at));
-        let mut decoder = RowDecoder::of_some_columns(table.columns.iter().map(|column| column.ty), is_key, 0);
+        let mut decoder = RowDecoder::of_table(table, is_key, 0);
         for (run, values) in self.pieces.iter().flat_map(|piece| runs_of(Version::default(), piece)) {
             run.push_to(&mut decoder, values)?;
         }

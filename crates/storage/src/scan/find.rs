@@ -10,7 +10,7 @@ use super::{Source, Work, listing::Listed};
 use crate::{
     ScanRequest,
     group_reader::chunk,
-    index::{Bounds, Group, Index},
+    index::{Group, Index},
     key_index::KeyIndex,
     keys::Keys,
 };
@@ -92,7 +92,9 @@ impl Work {
             return Ok(None);
         }
         let is_open = |group: &Group| {
-            request.may_match(|position| chunk(file, group, position).map_or(&Bounds::ALL_NULL, |it| &it.bounds))
+            request.may_match(|position| {
+                chunk(file, group, position).map_or_else(|| request.missing.bounds(position), |it| &it.bounds)
+            })
         };
         let stored_keys = || request.keys.iter().filter(|keys| request.columns[keys.column].0 < stored_columns);
 

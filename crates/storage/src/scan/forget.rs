@@ -33,7 +33,7 @@ impl Scanner {
         if !files.is_empty() {
             self.live.forget(|all, _| all.iter().any(|(file, _)| files.contains(file)));
             self.key_indexes.forget(|(file, _)| files.contains(file));
-            self.pages.forget(|(file, _)| files.contains(file));
+            self.pages.forget(|(file, ..)| files.contains(file));
         }
     }
 }

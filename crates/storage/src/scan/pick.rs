@@ -7,7 +7,7 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array},
+    array::{Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array},
     compute::{concat, interleave},
     datatypes::SchemaRef,
 };
@@ -164,7 +164,7 @@ impl Reader<'_> {
             let Some(chunk) = chunk(file, group, position) else {
                 let number = |row: &Row| (file.ids.first.number + group.first_row + u64::from(row.within)) as i64;
                 match position.checked_sub(file.table_columns) {
-                    None => values.add(new_null_array(&ty.arrow(), rows.len()), 0..rows.len())?,
+                    None => values.add(work.request.missing.column((position, ty), rows.len())?, 0..rows.len())?,
                     Some(0) => values.add_ids(rows.iter().map(|_| file.ids.first.write as i64)),
                     Some(_) => values.add_ids(rows.iter().map(number)),
                 }
@@ -197,7 +197,7 @@ struct PageOf<'a> {
 impl PageOf<'_> {
     fn pick(self, rows: &[Row], open: &mut Option<(usize, PageSource)>, values: &mut Values) -> Result<(), Setback> {
         let Self { work, source, chunk, page, ty, range } = self;
-        let (cache, name) = (&work.scanner.pages, (source.file.fingerprint, page.body.offset));
+        let (cache, name) = (&work.scanner.pages, (source.file.fingerprint, page.body.offset, ty));
         let (start, bytes) = (range.start, page.memory_bytes as usize);
         let places = || rows.iter().map(move |row| row.within as usize - start);
         if let Some(all) = cache.get(name) {

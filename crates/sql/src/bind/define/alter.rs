@@ -5,7 +5,7 @@ use std::sync::Arc;
 use expression::Constraint;
 use itertools::Itertools;
 use model::{
-    Column, Error, Expr, FullName, Result, SqlState, Table, View,
+    Column, Error, Expr, FullName, Result, SqlState, Table, Value, View,
     logical::{Logical, Source},
 };
 
@@ -28,6 +28,9 @@ use crate::{
     parse::{self, Action, ColumnChange, Distributed, Name, RelationKind},
 };
 
+/// A scan repeats it for each row of a batch.
+const MISSING_VALUE_BYTES: usize = 64;
+
 /// An ALTER TABLE, some of whose actions have been applied.
 pub struct Altering<'a> {
     pub old: Arc<Table>,
@@ -43,6 +46,25 @@ pub struct Altering<'a> {
     pub released: Vec<(usize, Table)>,
     /// They are added last, since each may name any new column.
     constraints: Vec<&'a parse::Constraint>,
+}
+
+impl Altering<'_> {
+    /// Whether stored rows are to read with a wider number or a missing value.
+    fn reads_anew(&self) -> bool {
+        let mut added = self.new.properties.missing_values.range(self.old.columns.len()..);
+        added.next().is_some() || (0..self.old.columns.len()).any(|at| self.is_widened(at))
+    }
+
+    fn is_widened(&self, at: usize) -> bool {
+        self.old.columns.get(at).is_some_and(|old| old.ty.is_narrower_than(self.new.columns[at].ty))
+    }
+
+    fn tests_old_rows(&self) -> bool {
+        let mut checked = self.new.properties.checks.values().flat_map(|check| &check.columns);
+        !self.constraints.is_empty()
+            || checked.any(|&at| self.is_widened(at))
+            || self.old.columns.iter().zip(&self.new.columns).any(|(old, new)| new.not_null && !old.not_null)
+    }
 }
 
 impl DefinitionBinder<'_, '_> {
@@ -97,6 +119,8 @@ impl DefinitionBinder<'_, '_> {
         self.check_new_place(&altering.old, &altering.new)?;
         self.settle_sequences(&mut altering)?;
         self.record_needs(&mut altering.new);
+        // Testing the old rows would fail beside writers, as a rewrite does not.
+        altering.rewrites |= altering.reads_anew() && altering.tests_old_rows();
         let only_renames = matches!(actions, [Action::RenameColumn { .. } | Action::RenameConstraint { .. }]);
         let rows = if only_renames { OldRows::Keep } else { self.old_rows(&altering)? };
         let Altering { old, new, dependents, .. } = altering;
@@ -185,9 +209,19 @@ impl DefinitionBinder<'_, '_> {
                 None => {
                     let at = table.columns.len();
                     self.add_column(table, definition)?;
-                    altering.values.insert(at, self.queries.default_of(table, at)?);
-                    // A segment that lacks a column reads as NULL in it.
-                    altering.rewrites |= table.properties.fills(at);
+                    let default = self.queries.default_of(table, at)?;
+                    match expression::fold(default.clone()) {
+                        // A segment that lacks a column reads as NULL in it, unless it has a missing value.
+                        Expr::Literal(Value::Null, _) => {}
+                        Expr::Literal(value, _)
+                            if self.schema.reads_old_rows_anew()
+                                && model::encoded_len(&value) <= MISSING_VALUE_BYTES =>
+                        {
+                            table.properties.missing_values.insert(at, value);
+                        }
+                        _ => altering.rewrites = true,
+                    }
+                    altering.values.insert(at, default);
                     altering.constraints.extend(&definition.constraints);
                 }
             },
@@ -239,7 +273,7 @@ impl DefinitionBinder<'_, '_> {
         let row = self.queries.compute(&mut plan, (0..new.columns.len()).map(value).collect())?;
         let (mut not_null, mut checks) = (Vec::new(), Vec::new());
         for (at, column) in new.visible().filter(|(_, column)| column.not_null) {
-            if old.columns.get(at).is_none_or(|old| !old.not_null) {
+            if old.columns.get(at).map_or(!new.properties.missing_values.contains_key(&at), |old| !old.not_null) {
                 let message = format!("column \"{}\" of relation \"{}\" contains null values", column.name, new.name);
                 not_null.push((tree::not(tree::is_null(row[at].into())), message));
             }

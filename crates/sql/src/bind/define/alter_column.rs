@@ -29,6 +29,7 @@ impl DefinitionBinder<'_, '_> {
         properties.comments.remove(&Some(at));
         properties.in_c.remove(&at);
         properties.defaults.remove(&at);
+        properties.missing_values.remove(&at);
         properties.sequences.remove(&at);
         properties.drawn_from.remove(&at);
         properties.owned_sequences.retain(|_, owner| *owner != at);
@@ -144,7 +145,8 @@ impl DefinitionBinder<'_, '_> {
         if let Some(sequence) = new.properties.sequences.get(&at) {
             self.set_sequence(new, at, sequence.clone())?;
         }
-        altering.rewrites |= using.is_some() || !keeps_stored_values(*old_type, ty);
+        let is_widened = old_type.is_narrower_than(ty) && self.schema.reads_old_rows_anew();
+        altering.rewrites |= using.is_some() || !(is_widened || keeps_stored_values(*old_type, ty));
         altering.values.insert(at, value);
         Ok(())
     }
