@@ -411,6 +411,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2664](2664-packs.md) Packs: the small segments of parallel loads share files
 - [2665](2665-one-sample-for-a-copy.md) A COPY is sampled once, where its rows arrive
 - [2666](2666-the-order-of-a-load.md) A load keeps its order
+- [2903](2903-a-wider-number-and-a-constant-default.md) A wider number and a constant default rewrite nothing
 - [2683](2683-conditions-that-can-fail-run-at-the-scan.md) Conditions that can fail run at the scan
 - [2685](2685-the-shapes-that-tools-write.md) The shapes that tools write
 - [2620](2620-tests-keep-their-clusters-in-memory.md) Tests keep their clusters in memory, and wait for room
