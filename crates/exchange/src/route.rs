@@ -46,9 +46,7 @@ const MIN_BUFFER_BYTES: usize = 256 << 10;
 /// A client's rows, which keep their order, all leave from one node, and their stage has no other use for its memory. So
 /// the buffer may take more, until a frame has about this much (journal 2900).
 const LOAD_FRAME_BYTES: usize = 128 << 10;
-fn divisor() -> usize {
-    std::env::var("DIV").map_or(3, |it| it.parse().unwrap())
-}
+const LOAD_SHARE_DIVISOR: usize = 3;
 
 /// A buffered row's group, which becomes its place in the sorted order, and a copy of one of its values or its old place.
 const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
@@ -67,7 +65,7 @@ pub async fn send(
 ) -> Result<Sent> {
     let mut router = Router { keeps_order, ..Router::new(traffic, account, assignment, exchange, columns)? };
     if keeps_order {
-        let wanted_bytes = (account.share_bytes() / divisor()).min(router.groups * LOAD_FRAME_BYTES);
+        let wanted_bytes = (account.share_bytes() / LOAD_SHARE_DIVISOR).min(router.groups * LOAD_FRAME_BYTES);
         router.buffer_limit_bytes = router.buffer_limit_bytes.max(wanted_bytes / streams.len().clamp(1, 2));
     }
     let router = Arc::new(router);
