@@ -9,6 +9,7 @@ mod advice;
 mod alter;
 mod alter_in_place;
 mod backup;
+mod batches;
 mod benchmarks;
 mod browsing;
 mod bytes;

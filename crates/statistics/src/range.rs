@@ -116,16 +116,11 @@ fn extreme_texts(texts: &StringArray) -> Option<(&str, &str)> {
     };
     let first = keyed((0..texts.len()).find(|&row| texts.is_valid(row))?);
     let (mut min, mut max) = (first, first);
-    let mut add = |text| {
-        if is_less(text, min) {
-            min = text;
-        } else if is_less(max, text) {
-            max = text;
+    for row in first.1..texts.len() {
+        let text = keyed(row);
+        if (text.0 <= min.0 || max.0 <= text.0) && texts.is_valid(row) {
+            (min, max) = (if is_less(text, min) { text } else { min }, if is_less(max, text) { text } else { max });
         }
-    };
-    match texts.nulls() {
-        Some(nulls) => nulls.valid_indices().for_each(|row| add(keyed(row))),
-        None => (0..texts.len()).for_each(|row| add(keyed(row))),
     }
     Some((texts.value(min.1), texts.value(max.1)))
 }

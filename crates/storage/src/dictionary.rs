@@ -111,20 +111,27 @@ impl Dictionary {
     }
 
     /// The sample is the same on every node, since the holders of a segment must cut it into the same bytes.
-    fn may_repeat(&self, strings: Strings) -> bool {
+    ///
+    /// The sooner it finds its repeats, the fewer strings differ. So it also tells how much room they need.
+    fn may_repeat(&mut self, strings: Strings) -> bool {
         if strings.rows() < LEAST_SAMPLED_ROWS {
             return true;
         }
         let draws = (SAMPLED_SQUARED_PER_ROW * strings.rows()).isqrt();
         let (mut drawn, mut repeats) = (HashTable::<(u64, usize)>::with_capacity(draws), 0);
-        (0..draws as u64).map(|draw| range_of(remix(draw, 0), strings.rows())).any(|row| {
+        let last_draw = (0..draws as u64).map(|draw| range_of(remix(draw, 0), strings.rows())).position(|row| {
             let (_, hash) = self.identify(strings, row);
             match drawn.entry(hash, |&(other, _)| other == hash, |&(hash, _)| hash) {
                 hash_table::Entry::Occupied(first) => repeats += usize::from(first.get().1 != row),
                 hash_table::Entry::Vacant(place) => drop(place.insert((hash, row))),
             }
             repeats == LEAST_SAMPLED_REPEATS
-        })
+        });
+        let Some(last_draw) = last_draw else { return false };
+        let most_entries = DICTIONARY_BYTES / (LENGTH_BYTES + strings.span(0).len());
+        let entries = (last_draw * last_draw / (2 * LEAST_SAMPLED_REPEATS)).min(strings.rows() / 2).min(most_entries);
+        self.entries.reserve(entries, |entry| entry.hash);
+        true
     }
 
     #[inline]
