@@ -19,7 +19,7 @@ const IN_PLACE: &str = "ALTER id TYPE bigint, ALTER small TYPE int, ALTER noise 
 const QUERIES: [&str; 7] = [
     "SELECT md5(string_agg(concat_ws('|', id, small, noise, price, rare, nothing, flag, note, day), ',' ORDER BY id))",
     "SELECT count(*), sum(noise), sum(price), sum(rare), max(small), count(note), count(DISTINCT day)",
-    "SELECT count(*), sum(id) FILTER (WHERE note IS NULL), sum(price * price) FILTER (WHERE flag)",
+    "SELECT count(*), sum(id) FILTER (WHERE note IS NULL), sum(price * 3) FILTER (WHERE flag)",
     "SELECT count(*), sum(rare) WHERE note = 'none' AND day < '2021-01-01' AND flag AND price > 100",
     "SELECT count(*) WHERE note IS NULL OR day > '2021-01-01'",
     "SELECT max(noise), max(price), max(rare), max(note) WHERE id IN (5, 20001, 40002) AND note >= 'n'",
@@ -80,7 +80,8 @@ async fn old_segments_and_inlined_rows_read_anew_through_updates_merges_and_spli
         on_both(&client, &format!("DELETE FROM <T> WHERE {deleted}")).await;
         eventually("the table is compacted", async || {
             let bytes = |row: &str| row.split_once('|').unwrap().1.parse::<u64>().unwrap();
-            bytes(&stored(&client).await) < bytes(&updated)
+            let are_dropped = "SELECT deleted_rows < 1000 FROM shardline.tables WHERE name = 't'";
+            bytes(&stored(&client).await) < bytes(&updated) && client.row(are_dropped).await == "t"
         })
         .await;
         assert_same(&client, &QUERIES).await;
