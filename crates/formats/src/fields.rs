@@ -30,7 +30,8 @@ impl<'a> Fields<'a> {
         let Some(line) = self.rest else { return Ok(None) };
         let (csv, delimiter) = (self.options.format == CopyFormat::Csv, self.options.delimiter);
         let special = if csv { self.options.quote } else { b'\\' };
-        let end = find_any(line, [delimiter, special, b'\r']);
+        // Fields are short, and a plain loop starts faster than a vectorized search.
+        let end = line.iter().position(|&byte| byte == delimiter || byte == special || byte == b'\r');
         match end.filter(|&end| line[end] != delimiter) {
             None => {
                 let end = end.unwrap_or(line.len());
@@ -90,25 +91,22 @@ impl<'a> Fields<'a> {
         Ok(Field::Text(&self.scratch))
     }
 
-    /// Copies what the quote at the start of `line` encloses to `scratch`. Gives the place after the closing quote, and the
-    /// length of the copy.
+    /// Copies what the quote at the start of `line` encloses to `scratch`, with no branch for a doubled quote. Gives the
+    /// place after the closing quote, and the length of the copy.
     fn undouble_quotes(&mut self, line: &[u8]) -> Option<(usize, usize)> {
-        self.scratch.resize(self.scratch.len().max(line.len() + WORD_BYTES), 0);
-        let (quote, copy, mut at, mut length) = (line[0], &mut self.scratch[..], 1, 0);
-        while at < line.len() {
-            // What follows a quote in the word is overwritten next.
-            let word = word_at(line, at, !quote);
-            copy[length..length + WORD_BYTES].copy_from_slice(&word.to_le_bytes());
-            let before = first_of(word, [quote]);
-            (at, length) = (at + before, length + before);
-            if before < WORD_BYTES {
-                if line.get(at + 1) != Some(&quote) {
-                    return Some((at + 1, length));
-                }
-                (at, length) = (at + 2, length + 1);
+        self.scratch.resize(self.scratch.len().max(line.len()), 0);
+        let (quote, copy) = (line[0], &mut self.scratch[..]);
+        let (mut length, mut odd_quotes) = (0, 0);
+        for (at, &byte) in line.iter().enumerate().skip(1) {
+            let quotes = usize::from(byte == quote);
+            if odd_quotes > quotes {
+                return Some((at, length));
             }
+            odd_quotes ^= quotes;
+            copy[length] = byte;
+            length += 1 - odd_quotes;
         }
-        None
+        (odd_quotes == 1).then_some((line.len(), length))
     }
 
     /// NULL is recognised before escapes are undone, so that `\N` is NULL and `\\N` is not.
@@ -139,32 +137,6 @@ impl<'a> Fields<'a> {
             Ok(Field::Text(&self.scratch))
         }
     }
-}
-
-const WORD_BYTES: usize = size_of::<u64>();
-
-/// Most fields are so short that a search by words ends before one by vectors has started.
-#[inline]
-fn find_any(line: &[u8], wanted: [u8; 3]) -> Option<usize> {
-    let find = |at| Some(at + first_of(word_at(line, at, wanted[0]), wanted)).filter(|&found| found < at + WORD_BYTES);
-    (0..line.len()).step_by(WORD_BYTES).find_map(find).filter(|&found| found < line.len())
-}
-
-/// Beyond the line's end it has the `filler`.
-#[inline]
-fn word_at(line: &[u8], at: usize, filler: u8) -> u64 {
-    let rest = &line[at..];
-    let padded = || rest.iter().rfold(u64::from_le_bytes([filler; _]), |word, &byte| word << 8 | u64::from(byte));
-    rest.first_chunk().map_or_else(padded, |&bytes| u64::from_le_bytes(bytes))
-}
-
-/// How many of the word's bytes come before the first that is wanted.
-#[inline]
-fn first_of<const COUNT: usize>(word: u64, wanted: [u8; COUNT]) -> usize {
-    let each = |byte: u8| u64::from_le_bytes([byte; _]);
-    // The lowest high bit that is set marks the first byte that is zero.
-    let zeros = |word: u64| word.wrapping_sub(each(1)) & !word & each(0x80);
-    wanted.iter().fold(0, |found, &byte| found | zeros(word ^ each(byte))).trailing_zeros() as usize / 8
 }
 
 /// The byte that the escape after a backslash stands for, and the escape's length.
