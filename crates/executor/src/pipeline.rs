@@ -166,10 +166,12 @@ impl<'a> Pipelines<'a> {
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
-                operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
+                let input = self.streams_in_any_form(&plan.inputs[0], filters)?;
+                operators::run_in_any_form(&map, vec![input], &self.context, ProbeFilter::default())?
             }
             Operator::Pack => {
-                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), self.participant.me())]
+                let (me, version) = (self.participant.me(), self.participant.snapshot.cluster_version());
+                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), me, version)]
             }
             Operator::Unpack => {
                 vec![packing::unpack(operators::merge(self.streams(&plan.inputs[0], &[])?), &plan.columns)]

@@ -187,6 +187,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }
 
+    fn has_bitwise_aggregates(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
+    }
+
     fn records_needs(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V4
     }
