@@ -11,6 +11,7 @@ mod client_rows;
 mod fetch;
 mod fragments;
 mod hold;
+pub mod kept;
 mod load;
 mod local_replicas;
 mod local_run;
@@ -79,6 +80,7 @@ struct ExecutorState {
     workers_per_operator: usize,
     late: fetch::LateNodes,
     loads: load::LoadBook,
+    kept: kept::Stores,
     participants: Mutex<HashMap<AttemptId, Weak<Participant>>>,
 }
 
@@ -117,8 +119,11 @@ impl Executor {
             workers_per_operator,
             late: Default::default(),
             loads: Default::default(),
+            kept: Default::default(),
             participants: Mutex::default(),
         });
+        let served = node.clone();
+        node.transport.serve(Service::Kept, move |_, channel| kept::serve(served.clone(), channel));
         let (served, io) = (node.clone(), node.transport.io_runtime());
         let _entered = io.enter();
         node.transport.serve(Service::Query, move |_, channel| child::serve(served.clone(), channel));

@@ -133,8 +133,17 @@ impl<'a> Pipelines<'a> {
         made
     }
 
+    /// The operators that are made meanwhile have one in so many of the workers.
+    pub fn on_part_of_workers<T>(&mut self, one_in: usize, make: impl FnOnce(&mut Self) -> T) -> T {
+        let all = self.context.workers;
+        self.context.workers = all / one_in;
+        let made = make(self);
+        self.context.workers = all;
+        made
+    }
+
     /// `filters` come from joins above, which have no use for rows that fail them.
-    fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+    pub fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())
     }
 
@@ -168,6 +177,11 @@ impl<'a> Pipelines<'a> {
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
                 let input = self.streams_in_any_form(&plan.inputs[0], filters)?;
                 operators::run_in_any_form(&map, vec![input], &self.context, ProbeFilter::default())?
+            }
+            &Operator::ShardStamp(stamp) => self.stamp_shards(plan, stamp, filters)?,
+            Operator::Frames(frames) => {
+                let input = plan.inputs.first().map(|input| self.streams_in_any_form(input, &[])).transpose()?;
+                self.frames(frames, input.unwrap_or_default())?
             }
             Operator::Pack => {
                 let (me, version) = (self.participant.me(), self.participant.snapshot.cluster_version());

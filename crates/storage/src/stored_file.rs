@@ -3,7 +3,7 @@
 use std::{
     fs::File,
     io::{self, Read},
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
 };
 
@@ -28,6 +28,13 @@ enum Place {
     Memory(Vec<u8>),
 }
 
+/// It changes when a file is replaced or written to.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Stamp {
+    inode: u64,
+    modified: (i64, i64),
+}
+
 /// Opens a file that should be there. A missing file is damage, never an empty segment.
 pub fn open_file(path: &Path) -> Result<StoredFile> {
     file_call(|| File::open(path)).map(StoredFile::whole).map_err(|error| match error.kind() {
@@ -47,6 +54,12 @@ impl StoredFile {
 
     pub(crate) fn part(self, start: u64, bytes: u64) -> Self {
         Self { start, bytes: Some(bytes), ..self }
+    }
+
+    pub(crate) fn stamp(&self) -> io::Result<Stamp> {
+        let Place::File(file) = &self.bytes_in else { return Err(io::ErrorKind::Unsupported.into()) };
+        let metadata = file_call(|| file.metadata())?;
+        Ok(Stamp { inode: metadata.ino(), modified: (metadata.mtime(), metadata.mtime_nsec()) })
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
