@@ -159,8 +159,10 @@ impl Place<'_> {
         {
             let mut slot = self.slots[0].lock();
             slot.reads = MOST_COUNTED_READS.min(slot.reads + 1);
+            // The column may have been widened.
+            slot.chunk.take_if(|cached| cached.ty != ty);
             if slot.chunk.is_some() || slot.reads < READS_BEFORE_CACHING {
-                return Ok(slot.chunk.clone().filter(|cached| cached.ty == ty));
+                return Ok(slot.chunk.clone());
             }
         }
         let pages = chunk.pages.iter().chain(&chunk.dictionary);
