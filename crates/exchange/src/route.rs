@@ -41,10 +41,15 @@ pub const FRAME_ROWS_BYTES: usize = 1 << 20;
 
 /// The buffer takes this part of the account's share, and never less than the minimum, which is not refused.
 const SHARE_DIVISOR: usize = 10;
-const MIN_BUFFER_BYTES: usize = 256 << 10;
+pub const MIN_BUFFER_BYTES: usize = 256 << 10;
+
+/// A client's rows, which keep their order, all leave from one node, and their stage has no other use for its memory. So
+/// the buffer may take more, until a frame has about this much (journal 2900).
+const LOAD_FRAME_BYTES: usize = 128 << 10;
+const LOAD_SHARE_DIVISOR: usize = 3;
 
 /// A buffered row's group, which becomes its place in the sorted order, and a copy of one of its values or its old place.
-const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
+pub const ROW_OVERHEAD_BYTES: usize = size_of::<u32>() + ORDERED_VALUE_BYTES;
 
 /// The last buffer is encoded by several tasks if each gets this many rows, because the query is waiting for it.
 const ROWS_WORTH_A_TASK: usize = 8192;
@@ -58,7 +63,12 @@ pub async fn send(
     (streams, keeps_order): (Vec<Batches>, bool),
     tree: Option<CountingTree>,
 ) -> Result<Sent> {
-    let router = Arc::new(Router { keeps_order, ..Router::new(traffic, account, assignment, exchange, columns)? });
+    let mut router = Router { keeps_order, ..Router::new(traffic, account, assignment, exchange, columns)? };
+    if keeps_order {
+        let wanted_bytes = (account.share_bytes() / LOAD_SHARE_DIVISOR).min(router.groups * LOAD_FRAME_BYTES);
+        router.buffer_limit_bytes = router.buffer_limit_bytes.max(wanted_bytes / streams.len().clamp(1, 2));
+    }
+    let router = Arc::new(router);
     let worker_count = streams.len();
     run_all(streams.into_iter().map(|stream| router.clone().drain(stream))).await?;
 
@@ -83,7 +93,7 @@ async fn send_last(
     if let Some(limit_bytes @ 1..) = tree.map(|tree| piggyback::limit_bytes(exchange, assignment, tree, &last.batches))
     {
         let rows = form::concat(&last.batches)?;
-        let frame = codec::encode_in_any_order(&rows)?;
+        let frame = codec::Encoder::new(router.version, false).encode(&rows)?;
         if frame.len() <= limit_bytes && traffic.try_spend_on_piggyback(frame.len(), router.senders) {
             memory::transferred(-(frame.len() as isize));
             return Ok(Sent { piggybacked: vec![frame], piggybacked_rows: rows.num_rows() as u64, ..sent() });
@@ -149,6 +159,7 @@ struct Router {
     /// Only the last buffer is left.
     has_ended: AtomicBool,
     keeps_order: bool,
+    version: model::ClusterVersion,
 }
 
 impl Router {
@@ -192,6 +203,7 @@ impl Router {
             sent: Mutex::default(),
             has_ended: false.into(),
             keeps_order: false,
+            version: traffic.version(),
         })
     }
 
@@ -263,7 +275,7 @@ impl Router {
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
         // Each sender starts after itself, so that they do not all fall on the same receiver at once.
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
-        let mut encoder = codec::Encoder::new(self.keeps_order);
+        let mut encoder = codec::Encoder::new(self.version, self.keeps_order);
         for group in groups.map(|group| (first + group) % self.groups) {
             let rows = sorted.starts[group]..sorted.starts[group + 1];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {
@@ -278,7 +290,7 @@ impl Router {
                     // A copy, since these rows are not encoded, and would keep the whole buffer alive.
                     batch = form::concat(&[batch.slice(0, 0), batch])?;
                 }
-                self.push(batch, |batch| encoder.encode_in_any_order(batch), group).await?;
+                self.push(batch, |batch| encoder.encode(batch), group).await?;
                 let_others_run().await;
             }
         }
@@ -319,29 +331,29 @@ impl Router {
     }
 }
 
-struct Buffer {
-    batches: Vec<RecordBatch>,
+pub struct Buffer {
+    pub batches: Vec<RecordBatch>,
     /// The group of each row of each batch.
-    groups: Vec<Vec<u32>>,
-    reservation: Reservation,
+    pub groups: Vec<Vec<u32>>,
+    pub reservation: Reservation,
 }
 
 /// A buffer's rows in the order of their groups.
-struct Sorted {
-    picker: Picker,
+pub struct Sorted {
+    pub picker: Picker,
     _reservation: Reservation,
     /// Where each group starts, and the last one ends.
-    starts: Vec<usize>,
-    row_bytes: usize,
+    pub starts: Vec<usize>,
+    pub row_bytes: usize,
 }
 
 impl Buffer {
-    fn new(account: &Account) -> Self {
+    pub fn new(account: &Account) -> Self {
         Self { batches: Vec::new(), groups: Vec::new(), reservation: account.reservation() }
     }
 
     /// A counting sort. It keeps the order within a group, which often compresses well.
-    fn sort(self, group_count: usize) -> Result<Sorted> {
+    pub fn sort(self, group_count: usize) -> Result<Sorted> {
         let Self { batches, mut groups, reservation } = self;
         // Rows that go nowhere are sorted behind the last group.
         let (mut starts, slot) = (vec![0; group_count + 2], |group: u32| group_count.min(group as usize));

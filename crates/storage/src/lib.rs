@@ -7,7 +7,10 @@
 
 mod chunk_reader;
 mod chunk_writer;
+mod column_cache;
+mod decoded;
 mod deletions;
+mod dictionary;
 mod disk;
 mod foreign;
 mod group_reader;
@@ -16,6 +19,8 @@ mod in_memory;
 mod index;
 mod key_index;
 mod keys;
+mod missing;
+mod new_file;
 mod packing;
 mod packs;
 mod page;
@@ -30,11 +35,12 @@ mod sync_queue;
 mod tests;
 
 pub use deletions::{RowSet, row_ids};
-pub use disk::{Disk, Fingerprint, NewFile, damaged};
+pub use disk::{Disk, Fingerprint, damaged};
 pub use foreign::Extremes;
 pub use id_filter::{DeletedIds, IdFilter};
 pub use in_memory::{Candidates, HeldRows};
 pub use index::{is_large_when_decoded, range_of_column, without_bounds};
+pub use new_file::NewFile;
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
 pub use scan::{Groups, Listing, PathDigest, Repair, Scanner, SegmentFile};
