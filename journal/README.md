@@ -185,6 +185,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [1040](1040-a-verdict-is-advice.md) A verdict is advice, and only the end of progress fails a statement
 - [2800](2800-one-rule-for-failures.md) One rule for failures
 - [2801](2801-a-stopping-node-hands-work-back.md) A stopping node hands its work back
+- [2820](2820-kept-shuffles-in-waves.md) A long statement keeps its shuffles, and runs in waves
 - [1041](1041-pacing-and-shared-syncs.md) Why a load of 400 nodes stalled: one lock, and syncs without a limit
 
 **Loading files**
@@ -360,6 +361,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2723](2723-join-tables-for-a-cold-cache.md) Join tables for a cold cache
 - [2724](2724-the-price-of-nodes-and-pairs.md) The price of nodes and pairs
 - [2725](2725-less-pco-on-the-wire.md) Less `pco` on the wire
+- [2860](2860-no-free-pairs-on-wide-clusters.md) No free pairs on wide clusters
+- [2861](2861-what-nodes-and-pairs-spend.md) What nodes and pairs spend
 - [1723](1723-dense-groups-stay-dense.md) Dense groups stay dense
 - [1724](1724-scales-of-quotients-by-vectors.md) The scales of quotients, a vector at a time
 
@@ -413,8 +416,10 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2664](2664-packs.md) Packs: the small segments of parallel loads share files
 - [2665](2665-one-sample-for-a-copy.md) A COPY is sampled once, where its rows arrive
 - [2666](2666-the-order-of-a-load.md) A load keeps its order
+- [2900](2900-what-a-load-pays-for.md) What a load pays for
 - [2901](2901-a-transaction-merges-its-own-segments.md) A transaction merges its own segments
 - [2902](2902-a-snapshot-keeps-only-what-it-sees.md) A snapshot keeps only the files that it sees
+- [2903](2903-a-wider-number-and-a-constant-default.md) A wider number and a constant default rewrite nothing
 - [2683](2683-conditions-that-can-fail-run-at-the-scan.md) Conditions that can fail run at the scan
 - [2685](2685-the-shapes-that-tools-write.md) The shapes that tools write
 - [2620](2620-tests-keep-their-clusters-in-memory.md) Tests keep their clusters in memory, and wait for room
@@ -425,4 +430,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2742](2742-the-night-workload.md) The Night workload
 - [2743](2743-sorts-and-windows-by-ranges.md) Sorts and windows by ranges
 - [2744](2744-the-latest-row-of-each-key.md) The latest row of each key
+- [2920](2920-an-overload-waits-on-its-own-node.md) An overload waits on its own node, and writers go first
+- [2921](2921-a-hot-shard-is-read-on-its-replicas.md) A hot shard is read on its replicas, by their load
+- [2922](2922-like-statements-run-as-one.md) A pipeline's like statements run as one
 - [2790](2790-where-the-growth-stands.md) Where the work on growth stands

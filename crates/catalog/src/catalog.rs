@@ -139,6 +139,11 @@ impl Catalog {
         self.host.membership.voter().is_some_and(|voter| voter.is_leader() && !voter.has_lost_majority())
     }
 
+    /// Only a voter can lead, so the other nodes need not keep asking `is_leader`.
+    pub async fn until_voting(&self) {
+        self.host.membership.await_voter().await
+    }
+
     /// Since this node's voter last started. It is zero on a node that does not vote.
     pub fn longest_log_sync(&self) -> Duration {
         self.host.membership.voter().map_or(Duration::ZERO, |voter| voter.longest_log_sync())
@@ -374,8 +379,11 @@ impl Catalog {
                 }
             }
             Err(_) => intent.ended(),
-            // Only a snapshot can see such a commit, and that waits for it then.
-            Ok(_) if is_small => intent.ended(),
+            // Only a snapshot can see such a commit, and that waits for it then. It comes while the next one is asked for.
+            Ok(version) if is_small => {
+                intent.ended();
+                self.node.follower.prefetch(*version);
+            }
             Ok(version) => {
                 intent.ended();
                 // The write is saved whether or not this node hears of it in time.

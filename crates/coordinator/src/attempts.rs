@@ -19,9 +19,6 @@ use crate::{
     stages::Planned,
 };
 
-/// A statement that waits longer for its ticket lets go of its plan, since hundreds may be waiting.
-const PLAN_KEPT: Duration = Duration::from_millis(20);
-
 impl Run {
     pub(crate) async fn persist(&mut self, work: Work) -> Result<Finished> {
         let _pins = if let Work::Query(query, _) | Work::Load(query, ..) = &work {
@@ -29,6 +26,7 @@ impl Run {
         } else {
             Vec::new()
         };
+        self.keep_nothing();
         // Only a query is sure to be able to start again without them.
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
@@ -71,6 +69,7 @@ impl Run {
                     self.ticket.give_way();
                 }
                 Err(Setback::Moved(node)) => retries.moved(node),
+                Err(Setback::Failed(_)) if self.gives_up_kept_work() => {}
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
                     // No node has failed, so the ordinary plan may still use a replica group.
                     (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);
@@ -182,11 +181,12 @@ impl Run {
             let needs = planned.planner.needs();
             self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);
         }
+        let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
-        if let Ok(ticket) = timeout(PLAN_KEPT, &mut admitted).await {
+        if let Ok(ticket) = timeout(kept_for, &mut admitted).await {
             return Ok((ticket?, Some(planned)));
         }
-        drop(planned);
+        drop((planned, place));
         Ok((admitted.await?, None))
     }
 

@@ -133,8 +133,17 @@ impl<'a> Pipelines<'a> {
         made
     }
 
+    /// The operators that are made meanwhile have one in so many of the workers.
+    pub fn on_part_of_workers<T>(&mut self, one_in: usize, make: impl FnOnce(&mut Self) -> T) -> T {
+        let all = self.context.workers;
+        self.context.workers = all / one_in;
+        let made = make(self);
+        self.context.workers = all;
+        made
+    }
+
     /// `filters` come from joins above, which have no use for rows that fail them.
-    fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
+    pub fn streams(&mut self, plan: &Plan, filters: &[ProbeFilter]) -> Result<Vec<Batches>> {
         Ok(self.streams_in_any_form(plan, filters)?.into_iter().map(model::form::flatten_stream).collect())
     }
 
@@ -166,10 +175,17 @@ impl<'a> Pipelines<'a> {
             &Operator::Stamp(stamp) => {
                 let me = Expr::Literal(Value::Int(self.participant.me().0.into()), stamp.ty);
                 let map = Plan { operator: Operator::Map(vec![(stamp, me)]), ..plan.clone() };
-                operators::run(&map, vec![self.streams(&plan.inputs[0], filters)?], &self.context)?
+                let input = self.streams_in_any_form(&plan.inputs[0], filters)?;
+                operators::run_in_any_form(&map, vec![input], &self.context, ProbeFilter::default())?
+            }
+            &Operator::ShardStamp(stamp) => self.stamp_shards(plan, stamp, filters)?,
+            Operator::Frames(frames) => {
+                let input = plan.inputs.first().map(|input| self.streams_in_any_form(input, &[])).transpose()?;
+                self.frames(frames, input.unwrap_or_default())?
             }
             Operator::Pack => {
-                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), self.participant.me())]
+                let (me, version) = (self.participant.me(), self.participant.snapshot.cluster_version());
+                vec![packing::pack(operators::merge(self.streams(&plan.inputs[0], &[])?), me, version)]
             }
             Operator::Unpack => {
                 vec![packing::unpack(operators::merge(self.streams(&plan.inputs[0], &[])?), &plan.columns)]

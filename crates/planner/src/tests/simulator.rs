@@ -88,13 +88,16 @@ impl Simulator {
                     Source::Changes(table, changes) => {
                         (self.tables[&table].0.clone(), self.changes(table, changes.rows))
                     }
-                    Source::Files(_) => unimplemented!(),
+                    Source::Files(_) | Source::Kept(_) => unimplemented!(),
                 };
                 let is_read = |(shard, owner)| {
                     matches!(scan.source, Source::Whole(_))
                         || owner == node && scan.splits.as_ref().is_none_or(|it| it.contains(&SplitId::from(shard)))
                 };
-                let rows = rows.iter().filter(|row| self.home(table, row).is_none_or(is_read)).cloned().collect_vec();
+                // A row that has no id of its own gets its position as one.
+                let with_id = |(number, row): (i64, &Row)| [&row[..], &[Value::Int(0), Value::Int(number)]].concat();
+                let rows = (0..).zip(rows).filter(|it| self.home(table, it.1).is_none_or(is_read));
+                let rows = rows.map(with_id).collect_vec();
                 pick(&rows, &scan.columns).filter(&scan.filter)
             }
             Operator::Held { id, positions } => {
@@ -184,6 +187,7 @@ impl Simulator {
             Operator::Limit { offset, count } => input(0).limit(*offset, *count),
             Operator::Union => literal((0..plan.inputs.len()).flat_map(|at| input(at).rows).collect()),
             Operator::Series(_) | Operator::Input | Operator::Unnest(_) => unimplemented!(),
+            Operator::ShardStamp(_) | Operator::Frames(_) => unimplemented!(),
         };
         rows.project(&plan.columns)
     }
