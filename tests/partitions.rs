@@ -290,3 +290,50 @@ async fn a_rename_answers_with_the_words_of_its_statement() {
         assert!(reply.contains(&format!("ALTER {kind}")), "{reply}");
     }
 }
+
+#[tokio::test]
+async fn many_ranges_with_gaps_take_the_same_rows_as_few() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let keys = [
+        ("int", "@ * 10 - 200"),
+        ("date", "'2020-01-01'::date + @"),
+        ("timestamptz", "'2020-01-01'::timestamptz + interval '1 hour' * @"),
+        ("text", r#"'a\''" ' || lpad(@::text, 3, '0')"#),
+        ("numeric(8,2)", "@ / 4.0 - 5"),
+        ("numeric", "@ / 4.0 - 5"),
+    ];
+    for ((ty, value), first) in itertools::iproduct!(keys, [None, Some("MINVALUE")]) {
+        let key = |at: &dyn std::fmt::Display| value.replace('@', &format!("({at})"));
+        client.run(&format!("DROP TABLE IF EXISTS p; CREATE TABLE p (k {ty}, n int) PARTITION BY RANGE (k)")).await;
+        let create = |name, from, to| format!("CREATE TABLE {name} PARTITION OF p FOR VALUES FROM ({from}) TO ({to})");
+        // Each takes the numbers from 3 * at + 1 to 3 * at + 2. They come in no order, and in one transaction.
+        let all = (0..30).map(|at| at * 7 % 30).map(|at| {
+            let from = first.filter(|_| at == 0).map_or(key(&(3 * at + 1)), String::from);
+            create(format!("p{at}"), from, key(&(3 * at + 3)))
+        });
+        client.run(&Vec::from_iter(all).join("; ")).await;
+        assert_eq!(client.state(&create("more".into(), key(&30), key(&32))).await, "42P17", "{ty}");
+        let insert = |test| format!("INSERT INTO p SELECT {}, n FROM generate_series(0, 91) n WHERE {test}", key(&"n"));
+        client.run(&insert("n % 3 > 0 AND n < 90")).await;
+        for outside in ["n = 3", "n = 87", "n = 90", "n = 91"] {
+            assert_eq!(client.state(&insert(outside)).await, "23514", "{ty}: {outside}");
+        }
+        client.run("CREATE TABLE rest PARTITION OF p DEFAULT; INSERT INTO p VALUES (NULL, NULL)").await;
+        client.run(&insert("n % 3 = 0")).await;
+        let in_default = if first.is_some() { "31|1395" } else { "32|1395" };
+        assert_eq!(client.row("SELECT count(*), sum(n) FROM rest").await, in_default, "{ty}");
+    }
+}
+
+#[tokio::test]
+async fn a_savepoint_keeps_the_partitions_that_came_before_it() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let create = |at: usize| format!("CREATE TABLE p{at} PARTITION OF p FOR VALUES IN ({at})");
+    client.run("CREATE TABLE p (k int) PARTITION BY LIST (k)").await;
+    client.run(&format!("BEGIN; {}; {}; SAVEPOINT s; {}; {}", create(1), create(2), create(3), create(4))).await;
+    client.run(&format!("ROLLBACK TO s; {}; INSERT INTO p VALUES (1), (2), (4); COMMIT", create(4))).await;
+    assert_eq!(client.state("INSERT INTO p VALUES (3)").await, "23514");
+    assert_eq!(client.row("SELECT count(*), (TABLE p2) FROM pg_inherits").await, "3|2");
+}

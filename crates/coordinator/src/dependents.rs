@@ -15,7 +15,7 @@ pub fn dropping(table: Arc<Table>) -> [Change; 2] {
 
 /// `loses_sources` says that each of the views has lost something that it reads, by the time that it is dropped.
 pub fn changes(snapshot: &Snapshot, dependents: Dependents, loses_sources: bool) -> Vec<Change> {
-    let Dependents { views, sequences, tables, released } = dependents;
+    let Dependents { views, sequences, tables, released, partitions, new_partition } = dependents;
     let may_pass_over = loses_sources && snapshot.cluster_version() >= ClusterVersion::V2;
     let views = views.into_iter().map(|name| match snapshot.view(&name) {
         // One that only names what goes has lost no source.
@@ -36,5 +36,7 @@ pub fn changes(snapshot: &Snapshot, dependents: Dependents, loses_sources: bool)
         .chain(altered)
         .chain(sequences.into_iter().flat_map(dropping))
         .chain(released.into_iter().map(|sequence| Change::CreateTable(sequence.into())))
+        .chain(partitions.into_iter().map(|view| Change::CreateView { view, replace: true }))
+        .chain(new_partition.map(|view| Change::CreateView { view, replace: false }))
         .collect()
 }

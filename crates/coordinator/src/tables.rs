@@ -46,7 +46,15 @@ pub async fn create(
 pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
     let Alteration { old, mut new, rows, mut dependents, .. } = alteration;
     transaction.counters.supply(&run.scope.node, &mut new).await?;
-    transaction.change(Change::Expect(old.clone()));
+    match &dependents.new_partition {
+        Some(view) => {
+            // Fails if a restore has the name.
+            run.view.snapshot.with_uncommitted(&[Change::CreateView { view: view.clone(), replace: false }])?;
+            // Each definition has all bounds, and a transaction may add thousands.
+            transaction.expect_or_take_back(Change::Expect(old.clone()))
+        }
+        None => transaction.change(Change::Expect(old.clone())),
+    }
     for sequence in &mut dependents.released {
         transaction.counters.released.extend(sequence.properties.counters().map(|counter| (counter, old.origin)));
         transaction.counters.supply(&run.scope.node, sequence).await?;

@@ -264,6 +264,12 @@ impl Transaction {
     /// Makes `change` to the definition that `expected` names. Each change holds a whole definition, and tools comment on
     /// hundreds of columns in a row. So if the last change made that definition, this one takes its place.
     pub fn annotate(&mut self, expected: Change, change: Change) {
+        self.expect_or_take_back(expected);
+        self.change(change);
+    }
+
+    /// The first half of `annotate`. The caller must go on to define the same table or view anew.
+    pub(crate) fn expect_or_take_back(&mut self, expected: Change) {
         let follows = |last: &mut Change| match (last, &expected) {
             (Change::AlterTable(made), Change::Expect(old)) => made == old,
             (Change::CreateView { view: made, replace: true }, Change::ExpectView(old)) => made == old,
@@ -273,7 +279,6 @@ impl Transaction {
             Some(_) => self.held.truncate(self.changes.len()),
             None => self.change(expected),
         }
-        self.change(change);
     }
 
     /// At the end of a statement. If it fails, the statement's changes are gone, and the transaction must be undone.

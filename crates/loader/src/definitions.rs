@@ -180,8 +180,8 @@ impl Made {
             }
             // Other definitions read only the table of a materialized view, and only the view of a partition.
             Ok(Statement::Steps { mut steps, .. }) if made_by(statement).is_some() => {
-                if let Some(Statement::CreateView { view, .. }) = steps.pop()
-                    && view.is_plain()
+                if let Some(Statement::AlterTable(Some(parent))) = steps.pop()
+                    && let Some(view) = parent.dependents.new_partition
                 {
                     self.views.insert(view.name.clone(), view);
                 }

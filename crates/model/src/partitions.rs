@@ -50,6 +50,12 @@ pub enum PartitionEvent {
     Removed,
 }
 
+impl PartitionEnd {
+    pub fn literal(&self) -> Option<&str> {
+        if let Self::Value(literal) = self { Some(literal) } else { None }
+    }
+}
+
 impl PartitionScheme {
     pub fn has_default(&self) -> bool {
         self.bounds.contains(&PartitionBound::Default)

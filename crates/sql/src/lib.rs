@@ -27,6 +27,7 @@ pub use parse::{
     has_begin, identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type,
     statements_in,
 };
+pub use pg_catalog::KeptNames;
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};
 pub use script::{

@@ -9,7 +9,7 @@ use model::{
 };
 
 use crate::{
-    Parameters, Statement, bind, parse,
+    KeptNames, Parameters, Statement, bind, parse,
     rights::{Identity, Newer, Secured},
 };
 
@@ -53,6 +53,16 @@ pub trait Schema {
     /// False until all nodes' builds can store `Properties::needs`. Until then `tables_mentioning` reads all tables.
     fn records_needs(&self) -> bool {
         false
+    }
+
+    /// False until the cluster is at version 7.
+    fn has_view_ids(&self) -> bool {
+        false
+    }
+
+    /// Where `pg_catalog` may keep what it works out from these definitions, and their version. None if they are not all committed.
+    fn kept_names(&self) -> Option<(&KeptNames, Version)> {
+        None
     }
 
     fn schema_comment(&self, _name: &str) -> Option<String> {

@@ -348,7 +348,12 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
         Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),
         Statement::CreateTable { table, .. } => check_table(table),
-        Statement::AlterTable(Some(alteration)) => check_table(&alteration.new),
+        Statement::AlterTable(Some(alteration)) => {
+            let added = alteration.dependents.new_partition.clone();
+            let added = added.map(|view| Statement::CreateView { view, or_replace: false });
+            added.iter().try_for_each(|step| check_restorable(step, most_bytes))?;
+            check_table(&alteration.new)
+        }
         Statement::Annotate { tables, .. } => tables.iter().try_for_each(|(_, new)| check_table(new)),
         Statement::CommentOnSchema { name, text: Some(text) } => {
             check(vec![comment("SCHEMA", &quote(name), text)], MAX_PIECE_BYTES)

@@ -171,6 +171,10 @@ pub struct Dependents {
     pub tables: BTreeMap<TableId, (Arc<Table>, Table)>,
     /// The named sequences that take the place of serial columns' own. They have their ids.
     pub released: Vec<Table>,
+    /// The partitions that change with their parent, as they become.
+    pub partitions: Vec<Arc<View>>,
+    /// If there is one, its bound is all that the parent gains.
+    pub new_partition: Option<Arc<View>>,
 }
 
 impl Dependents {

@@ -57,7 +57,7 @@ pub async fn bind(
 ) -> Result<(Bound, Option<Reading>)> {
     let (scope, peers) = (&caller.scope, &system.peers);
     let viewer = caller.viewer(&authority.identity);
-    let mut names = Visible { found: Some(Vec::new()), ..Visible::new(view, caller, authority) };
+    let mut names = Visible { found: Some(Vec::new()), ..Visible::new(system, view, caller, authority) };
     // The binder cannot wait. So it fails at the first files that have not been listed yet, and starts again once they are.
     let mut bound = loop {
         let bound = scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters));
@@ -136,6 +136,7 @@ pub async fn bind(
 struct Visible<'a> {
     facts: Facts<'a>,
     caller: &'a Caller,
+    kept_names: &'a sql::KeptNames,
     /// The views in `shardline` that the binder has asked for.
     named: Mutex<BTreeSet<String>>,
     authority: &'a Authority,
@@ -148,10 +149,11 @@ struct Visible<'a> {
 }
 
 impl<'a> Visible<'a> {
-    fn new(view: &'a View, caller: &'a Caller, authority: &'a Authority) -> Self {
+    fn new(system: &'a System, view: &'a View, caller: &'a Caller, authority: &'a Authority) -> Self {
         Self {
             facts: Facts { view, actor: &authority.identity.actor, heard: Heard::default() },
             caller,
+            kept_names: &system.kept_names,
             named: Mutex::default(),
             authority,
             found: None,
@@ -185,6 +187,15 @@ impl Schema for Visible<'_> {
 
     fn records_needs(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V4
+    }
+
+    fn has_view_ids(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
+    }
+
+    fn kept_names(&self) -> Option<(&sql::KeptNames, model::Version)> {
+        let View { snapshot, uncommitted, .. } = self.facts.view;
+        uncommitted.is_empty().then(|| (self.kept_names, snapshot.version()))
     }
 
     fn tables_mentioning(&self, mention: Mention) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {

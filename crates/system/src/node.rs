@@ -25,6 +25,7 @@ pub struct System {
     pub savings: watch::Sender<Vec<Savings>>,
     pub(crate) peers: Peers,
     pub(crate) limiter: Arc<RequestLimiter>,
+    pub(crate) kept_names: sql::KeptNames,
     catalog: Catalog,
     replication: LatestReport,
 }
@@ -46,6 +47,7 @@ impl System {
             savings,
             peers: Peers(transport),
             limiter,
+            kept_names: Default::default(),
             catalog,
             replication: LatestReport::default(),
         }

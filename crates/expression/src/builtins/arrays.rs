@@ -7,7 +7,7 @@ use arrow::{
     buffer::{BooleanBuffer, NullBuffer},
 };
 use hashbrown::HashSet;
-use model::{Column, ColumnId, Error, Result, SqlState, schema_of};
+use model::{Column, ColumnId, Error, Expr, Result, SqlState, Value, schema_of};
 
 use super::{Builtin, CAST_ELEMENTS, fallible, kinds::*, seeing_nulls, total};
 use crate::{
@@ -50,6 +50,9 @@ pub const ALL: &[Builtin] = &[
         positions(array, one).for_each(|position| out.push_integer(position.into()));
         Ok(())
     })),
+    Builtin::new("bucket_among", &[One::TYPE, List::TYPE], buckets).returning(|_| Int::TYPE).failing(|args| {
+        !matches!(&args[1], Expr::Literal(Value::LongNumeric(array), _) if !keys(array).any(Item::is_null))
+    }),
     total!("array_remove", (array: List, one: One) -> List,
         filled(|out| out.start_at(lower_bound(array)).extend(items(array).filter(|it| !it.equals(one))))),
     total!("array_replace", (array: List, old: One, new: One) -> List,
@@ -127,6 +130,26 @@ fn first_position(array: &[u8], wanted: Item) -> Option<i32> {
         position += 1;
     }
     Some(position)
+}
+
+/// `width_bucket` with sorted thresholds. Those of a constant are found once, and then searched by halves.
+fn buckets(call: &Call) -> Result<ArrayRef> {
+    let (values, arrays) = (Input::<One>::new(&call.args[0]), Input::<List>::new(&call.args[1]));
+    let (mut thresholds, mut has_null, mut buckets) = (Vec::new(), false, Int32Array::builder(call.rows));
+    for row in 0..call.rows {
+        let array = arrays.optional(row);
+        if row < call.args[1].len() {
+            memory::check()?;
+            thresholds = Vec::from_iter(array.into_iter().flat_map(keys));
+            has_null = thresholds.iter().any(|it| it.is_null());
+        }
+        let value = values.optional(row).filter(|value| !value.is_null() && array.is_some());
+        if value.is_some() && has_null {
+            return Err(Error::new(SqlState::NULL_VALUE_NOT_ALLOWED, "thresholds array must not contain NULLs"));
+        }
+        buckets.append_option(value.map(|value| thresholds.partition_point(|it| it.key <= value.key) as i32));
+    }
+    Ok(Arc::new(buckets.finish()))
 }
 
 fn any_elements(call: &Call) -> Result<ArrayRef> {

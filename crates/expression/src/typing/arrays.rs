@@ -49,6 +49,7 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
         ("array_position", [_, _]) => (name, &[Array, Element], Some(Integer)),
         ("array_position", _) => ("array_position_from", &[Array, Element, Plain(Integer)], Some(Integer)),
         ("array_positions", _) => (name, &[Array, Element], Integer.array()),
+        ("width_bucket", [_, _]) => ("bucket_among", &[Element, Array], Some(Integer)),
         ("array_remove", _) => (name, &[Array, Element], None),
         ("array_replace", _) => (name, &[Array, Element, Element], None),
         ("array_fill", _) => (name, &[Element, Plain(Type::Array(model::Element::Integer))], None),
@@ -75,7 +76,8 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
         let undefined = |_| undefined(name, &Vec::from_iter(args.iter().map(Expr::ty)));
         let element = common_type(&elements).map_err(undefined)?.unmodified();
         let array = element.array().ok_or_else(several_dimensions)?;
-        if result == Some(Boolean) || parameters.starts_with(&[Array, Element]) && builtin != "array_cat" {
+        let searches = parameters.starts_with(&[Array, Element]) && builtin != "array_cat";
+        if result == Some(Boolean) || searches || name == "width_bucket" {
             require_order(element)?;
         }
         let pass = |(arg, parameter): (&Expr, _)| match parameter {
@@ -84,6 +86,9 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
             Plain(ty) => implicit(arg.clone(), ty, environment),
         };
         let mut passed = pairs().map(pass).collect::<Result<Vec<_>>>()?;
+        if name == "width_bucket" {
+            passed = passed.into_iter().map(sortable_letter).collect::<Result<_>>()?;
+        }
         passed.extend((name == "array_to_string").then(|| zone_for([array], environment)));
         Ok(special(builtin, passed, result.unwrap_or(array)))
     };

@@ -1,11 +1,13 @@
 //! An OID for each schema, role, relation and constraint of a snapshot. All nodes arrive at the same ones.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    cell::Cell,
+    collections::{BTreeMap, HashMap, HashSet},
     sync::Arc,
 };
 
 use expression::Environment;
+use itertools::Either;
 use model::{
     FullName, Properties, Result, Table, TableColumn, View,
     role::{Actor, Role, RoleId, Roles},
@@ -13,6 +15,7 @@ use model::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::names::{Names, Owner, Parents};
 use crate::{Schema, Surroundings};
 
 const FIXED_SCHEMAS: [(u32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema")];
@@ -33,17 +36,19 @@ pub struct Directory<'a> {
     pub(super) roles: BTreeMap<u32, Arc<Role>>,
     pub(super) role_oids: HashMap<RoleId, u32>,
     pub(super) actor: Actor,
-    pub(super) relations: HashMap<FullName, u32>,
-    /// By the OID of their table, and their name.
-    pub(super) constraints: HashMap<(u32, String), u32>,
-    pub(super) parts: HashMap<(u32, String), u32>,
-    /// The origins of the tables that have keys or sequences.
-    pub(super) with_parts: Vec<model::TableId>,
-    /// Of those at either end of a foreign key.
-    pub(super) with_foreign_keys: std::collections::BTreeSet<model::TableId>,
-    pub(super) enums: Vec<model::TableId>,
-    /// Each with its names for the keys of its parent.
-    pub(super) partitions: BTreeMap<FullName, Vec<String>>,
+    pub(super) names: Arc<Names>,
+    pub(super) parents: Parents,
+    only: Cell<Option<u32>>,
+}
+
+/// The hashed OIDs that are taken, each within its kind of object.
+#[derive(Default)]
+pub(super) struct FreeOids(HashSet<(char, u32)>);
+
+impl FreeOids {
+    pub fn take(&mut self, kind: char, name: &str) -> u32 {
+        (hashed_oid(name)..).find(|&oid| self.0.insert((kind, oid))).expect("most of the range is beyond every hash")
+    }
 }
 
 /// A table or a view of the users'. A materialized view is both.
@@ -61,10 +66,8 @@ pub(super) struct Described<'a> {
 impl<'a> Directory<'a> {
     pub fn new(schema: &'a dyn Schema, environment: &Environment) -> Self {
         let Surroundings { schemas: names, settings, cursors } = schema.surroundings();
-        let mut taken = std::collections::HashSet::new();
-        let mut free_oid = |kind: char, name: &str| {
-            (hashed_oid(name)..).find(|&oid| taken.insert((kind, oid))).expect("most of the range is beyond every hash")
-        };
+        let mut oids = FreeOids::default();
+        let mut free_oid = |kind: char, name: &str| oids.take(kind, name);
         let mut schemas = BTreeMap::from(FIXED_SCHEMAS.map(|(oid, name)| (name.to_owned(), oid)));
         for name in names {
             schemas.entry(name).or_insert_with_key(|name| free_oid('s', name));
@@ -84,73 +87,46 @@ impl<'a> Directory<'a> {
         if actor.roles.named(&environment.user).is_err() {
             roles.insert(free_oid('u', &environment.user), nobody().role);
         }
-        let (mut relations, mut constraints) = (HashMap::new(), HashMap::new());
-        let (mut parts, mut with_parts, mut enums) = (HashMap::new(), Vec::new(), Vec::new());
-        let mut with_foreign_keys = std::collections::BTreeSet::new();
-        for table in schema.tables().inspect(|_| model::interrupt::poll()) {
-            if table.properties.labels.is_some() {
-                enums.push(table.origin);
-                continue;
-            }
-            let oid = table_oid(&table);
-            relations.insert(FullName::new(&table.schema, &table.name), oid);
-            for name in super::keys::part_names(&table) {
-                let own = free_oid('v', &format!("{oid} {name}"));
-                relations.entry(FullName::new(&table.schema, &name)).or_insert(own);
-                parts.insert((oid, name), own);
-            }
-            let Properties { checks, keys, sequences, owned_sequences, foreign_keys, .. } = &table.properties;
-            let hints = super::keys::shown_hints(&table.properties).count();
-            with_parts
-                .extend((keys.len() + hints + sequences.len() + owned_sequences.len() > 0).then_some(table.origin));
-            with_foreign_keys.extend(foreign_keys.values().flat_map(|key| key.table.into_iter().chain([table.origin])));
-            for name in checks.keys().chain(keys.keys()).chain(foreign_keys.keys()) {
-                constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
-            }
+        let parents = Parents::default();
+        let (names, environment, only) = (Names::of(schema, &parents), environment.clone(), Cell::new(None));
+        Self { schema, environment, settings, cursors, schemas, roles, role_oids, actor, names, parents, only }
+    }
+
+    /// With an OID, `work` may pass over all definitions but the one that describes that relation.
+    pub(super) fn narrowed<T>(&self, only: Option<u32>, work: impl FnOnce() -> T) -> T {
+        self.only.set(only);
+        let result = work();
+        self.only.set(None);
+        result
+    }
+
+    /// `all`, or if the work is narrowed, what `one` finds by its owner.
+    pub(super) fn wanted<T, All: Iterator<Item = T>, F, G>(
+        &self,
+        all: F,
+        one: G,
+    ) -> impl Iterator<Item = T> + use<T, All, F, G>
+    where
+        F: FnOnce() -> All,
+        G: FnOnce(&Owner) -> Option<T>,
+    {
+        match self.only.get() {
+            None => Either::Left(all().inspect(|_| model::interrupt::poll())),
+            Some(oid) => Either::Right(self.names.owners.get(&oid).and_then(one).into_iter()),
         }
-        let mut parents = Vec::new();
-        for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
-            relations.insert(view.name.clone(), free_oid('v', &format!("{}.{}", view.name.schema, view.name.name)));
-            parents
-                .extend(view.properties.partition_bound.as_ref().map(|_| (view.name.clone(), view.sources[0].table)));
-        }
-        let mut partitions = BTreeMap::new();
-        for (name, parent) in parents.into_iter().inspect(|_| model::interrupt::poll()) {
-            let Some(parent) = parent.and_then(|origin| schema.table_by_origin(origin)) else { continue };
-            let (oid, beside) = (relations[&name], |own: &str| FullName::new(&name.schema, own));
-            let keys = super::partitions::key_names(&name.name, &parent, |own| relations.contains_key(&beside(own)));
-            for (own, _) in keys.iter().zip(parent.properties.keys.values()).filter(|it| it.1.is_enforced) {
-                let index = free_oid('v', &format!("{oid} {own}"));
-                relations.insert(beside(own), index);
-                parts.insert((oid, own.clone()), index);
-            }
-            for own in parent.properties.checks.keys().chain(&keys) {
-                constraints.insert((oid, own.clone()), free_oid('c', &format!("{oid}.{own}")));
-            }
-            partitions.insert(name, keys);
-        }
-        Self {
-            schema,
-            environment: environment.clone(),
-            settings,
-            cursors,
-            schemas,
-            roles,
-            role_oids,
-            actor,
-            relations,
-            constraints,
-            parts,
-            with_parts,
-            with_foreign_keys,
-            enums,
-            partitions,
-        }
+    }
+
+    pub(super) fn table_of(&self, owner: &Owner) -> Option<Arc<Table>> {
+        if let Owner::Table(origin) = owner { self.schema.table_by_origin(*origin) } else { None }
+    }
+
+    pub(super) fn view_of(&self, owner: &Owner) -> Option<Arc<View>> {
+        if let Owner::View(name) = owner { self.schema.view(name) } else { None }
     }
 
     pub(super) fn each_relation(&self, mut visit: impl FnMut(Described) -> Result<()>) -> Result<()> {
         for table in
-            self.schema.tables().inspect(|_| model::interrupt::poll()).filter(|it| it.properties.labels.is_none())
+            self.wanted(|| self.schema.tables(), |it| self.table_of(it)).filter(|it| it.properties.labels.is_none())
         {
             let (name, Table { columns, properties, .. }) = (&FullName::new(&table.schema, &table.name), &*table);
             let query = properties.materialized.and_then(|_| self.schema.view(name));
@@ -170,9 +146,9 @@ impl<'a> Directory<'a> {
                 },
             })?;
         }
-        self.schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()).try_for_each(|view| {
+        self.wanted(|| self.schema.views(), |it| self.view_of(it)).filter(|view| view.is_plain()).try_for_each(|view| {
             let View { name, columns, properties, .. } = &*view;
-            if let Some((table @ Table { columns, properties, .. }, _)) = &self.partition(name) {
+            if let Some((table @ Table { columns, properties, .. }, _)) = &self.partition(&view) {
                 return visit(Described {
                     oid: table_oid(table),
                     name,
@@ -184,7 +160,7 @@ impl<'a> Directory<'a> {
                 });
             }
             visit(Described {
-                oid: self.relations[name],
+                oid: self.names.relations[name],
                 name,
                 columns,
                 properties,
@@ -198,7 +174,7 @@ impl<'a> Directory<'a> {
     /// Those of the users, and the catalog's own.
     pub(super) fn all_relations(&self) -> impl Iterator<Item = (&FullName, u32)> {
         let own = super::RELATIONS.values().filter(|relation| relation.oid != 0).map(|it| (&it.name, it.oid));
-        self.relations.iter().map(|(name, &oid)| (name, oid)).chain(own)
+        self.names.relations.iter().map(|(name, &oid)| (name, oid)).chain(own)
     }
 
     pub(super) fn lookup_path(&self) -> impl Iterator<Item = &str> {
@@ -209,7 +185,7 @@ impl<'a> Directory<'a> {
     pub(super) fn is_visible(&self, name: &FullName) -> bool {
         let has_it = |schema: &&str| {
             let name = FullName::new(schema, &name.name);
-            self.relations.contains_key(&name) || super::relation(&name).is_some()
+            self.names.relations.contains_key(&name) || super::relation(&name).is_some()
         };
         self.lookup_path().find(has_it).unwrap_or("pg_catalog") == name.schema
     }

@@ -28,7 +28,7 @@ impl Directory<'_> {
             let ty = Type::Enum(EnumId::of(origin)?);
             Some((self.schema.table_by_origin(origin)?, [ty, ty.array()?].map(type_oid)))
         };
-        self.enums.iter().filter_map(described).try_for_each(|(definition, oids)| visit(definition, oids))
+        self.names.enums.iter().filter_map(described).try_for_each(|(definition, oids)| visit(definition, oids))
     }
 
     /// For `pg_type`.

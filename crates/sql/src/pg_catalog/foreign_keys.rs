@@ -33,7 +33,7 @@ impl Directory<'_> {
         table.properties.foreign_keys.iter().filter_map(|(name, key)| {
             let other = referenced_by(table, key, self.schema)?;
             let (unique, _) = Needed::Key(other.origin, key.referenced.clone()).key_in(&other)?;
-            let oid = self.constraints[&(oid_of_origin(table.origin), name.clone())];
+            let oid = self.names.constraints[&(oid_of_origin(table.origin), name.clone())];
             Some(Reference { oid, name, key, index: self.part_oid(&other, unique), other })
         })
     }
@@ -68,7 +68,7 @@ impl Directory<'_> {
         let mut add =
             |constraint: u32, on: u32, kind: char| rows.add(&[&PG_CONSTRAINT, &constraint, &PG_CLASS, &on, &0, &kind]);
         for (name, _) in constraint_keys(&table.properties) {
-            add(self.constraints[&(relation, name.clone())], relation, 'a')?;
+            add(self.names.constraints[&(relation, name.clone())], relation, 'a')?;
         }
         for Reference { oid, other, index, .. } in self.references(table) {
             let needed = [(relation, 'a'), (oid_of_origin(other.origin), 'n'), (index, 'n')];

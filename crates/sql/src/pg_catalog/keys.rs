@@ -78,7 +78,9 @@ impl Directory<'_> {
 
     /// A key that is not enforced has none, or tools would rely on it.
     fn each_index(&self, mut visit: impl FnMut(&Table, &String, Index, u32) -> Result<()>) -> Result<()> {
-        self.tables_with_parts().chain(self.all_partitions().map(|it| it.0.into())).try_for_each(|table| {
+        let has_keys = self.names.partitions.values().any(|keys| !keys.is_empty());
+        let partitions = has_keys.then(|| self.all_partitions()).into_iter().flatten();
+        self.tables_with_parts().chain(partitions.map(|it| it.0.into())).try_for_each(|table| {
             for (name, key) in table.properties.enforced_keys() {
                 let (columns, definition) = (key.columns.clone(), &|| index_definition(&table, name, key));
                 visit(&table, name, Index { columns, key: Some(key), definition }, self.part_oid(&table, name))?;
@@ -103,12 +105,13 @@ impl Directory<'_> {
     }
 
     fn tables_with_parts(&self) -> impl Iterator<Item = std::sync::Arc<Table>> {
-        self.with_parts.iter().inspect(|_| model::interrupt::poll()).filter_map(|&it| self.schema.table_by_origin(it))
+        let all = || self.names.with_parts.iter().filter_map(|&it| self.schema.table_by_origin(it));
+        self.wanted(all, |it| self.table_of(it))
     }
 
     pub(super) fn part_oid(&self, table: &Table, name: &str) -> u32 {
         let oid = oid_of_origin(table.origin);
-        if table.properties.is_sequence { oid } else { self.parts.get(&(oid, name.into())).copied().unwrap_or(0) }
+        if table.properties.is_sequence { oid } else { self.names.parts.get(&(oid, name.into())).copied().unwrap_or(0) }
     }
 
     /// None for any other table.
@@ -143,8 +146,10 @@ impl Directory<'_> {
     pub(super) fn key_constraints(&self, table: &Table, schema: u32, rows: &mut Rows) -> Result<()> {
         let relation = oid_of_origin(table.origin);
         constraint_keys(&table.properties).try_for_each(|(name, key)| {
-            let (oid, kind) =
-                (self.constraints[&(relation, name.clone())], if key.kind == KeyKind::Primary { 'p' } else { 'u' });
+            let (oid, kind) = (
+                self.names.constraints[&(relation, name.clone())],
+                if key.kind == KeyKind::Primary { 'p' } else { 'u' },
+            );
             let index = self.part_oid(table, name);
             rows.add(&[
                 &oid,
@@ -199,7 +204,7 @@ impl Directory<'_> {
                 &PG_CLASS,
                 &self.part_oid(table, name),
                 &PG_CONSTRAINT,
-                &self.constraints[&(relation, name.clone())],
+                &self.names.constraints[&(relation, name.clone())],
                 &0,
                 &'i',
             ])
@@ -241,7 +246,7 @@ impl Directory<'_> {
                 })?;
                 constraint_keys(properties).try_for_each(|(name, key)| {
                     add(
-                        &self.constraints[&(oid, name.clone())],
+                        &self.names.constraints[&(oid, name.clone())],
                         &key_definition(key, columns, |name| quote_ident(name).into()),
                     )
                 })

@@ -16,14 +16,35 @@ use super::{
 const TYPE_ALIASES: [(&str, &str); 5] =
     [("int", "int4"), ("decimal", "numeric"), ("dec", "numeric"), ("char", "bpchar"), ("float", "float8")];
 
+/// The maps in whose keys the first number is the OID of the relation that the value is about.
+const BY_RELATION: [&str; 9] = [
+    "view",
+    "index",
+    "bytes",
+    "description",
+    "table grants",
+    "last value",
+    "serial sequence",
+    "partition key",
+    "partition condition",
+];
+
 impl Directory<'_> {
     /// Gives `take` each key with its value, or only the value of `wanted`.
-    pub fn map(&self, map: &str, wanted: Option<&str>, mut take: impl FnMut(&str, &str) -> Result<()>) -> Result<()> {
+    pub fn map(&self, map: &str, wanted: Option<&str>, take: impl FnMut(&str, &str) -> Result<()>) -> Result<()> {
+        let only = wanted.filter(|_| BY_RELATION.contains(&map));
+        let only = only.and_then(|key| key.split(' ').find_map(|word| word.parse().ok()));
+        self.narrowed(only, || self.entries(map, wanted, take))
+    }
+
+    fn entries(&self, map: &str, wanted: Option<&str>, mut take: impl FnMut(&str, &str) -> Result<()>) -> Result<()> {
         let is_wanted = |key: &str| wanted.is_none_or(|wanted| wanted == key);
         let mut add = |key: &dyn Display, value: &dyn Display| match key.to_string() {
             key if is_wanted(&key) => take(&key, &value.to_string()),
             _ => Ok(()),
         };
+        let (oid, last_part) = (wanted.and_then(|it| it.parse().ok()), wanted.map(|it| it.rsplit(['.', '"']).next()));
+        let with_oid = || self.all_relations().filter(|(_, own)| oid.is_none_or(|oid: u32| oid == *own));
         let functions = || FUNCTIONS.iter().zip(1_u32..);
         if let Some(added) = self.map_of_parts(map, &mut add) {
             return added;
@@ -34,16 +55,19 @@ impl Directory<'_> {
         match map {
             "type is visible" => Ok(()),
             "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
+                if last_part.flatten().is_some_and(|end| !name.name.ends_with(end)) {
+                    return Ok(());
+                }
                 let is_temporary = self.schema.temporary_schema() == Some(&name.schema);
                 let alias = is_temporary.then(|| qualified(&FullName::new(temporary::ALIAS, &name.name)));
                 let alone = self.is_visible(name).then(|| quote_ident(&name.name).into());
                 [Some(qualified(name)), alias, alone].iter().flatten().try_for_each(|key| add(key, &oid))
             }),
-            "relation name" => self.all_relations().try_for_each(|(name, oid)| match self.is_visible(name) {
+            "relation name" => with_oid().try_for_each(|(name, oid)| match self.is_visible(name) {
                 true => add(&oid, &quote_ident(&name.name)),
                 false => add(&oid, &qualified(name)),
             }),
-            "is visible" => self.all_relations().try_for_each(|(name, oid)| add(&oid, &self.is_visible(name))),
+            "is visible" => with_oid().try_for_each(|(name, oid)| add(&oid, &self.is_visible(name))),
             "type oid" => TYPES.values().try_for_each(|ty| {
                 let (name, brackets) = ty.name.strip_prefix('_').map_or((&*ty.name, ""), |element| (element, "[]"));
                 let aliases = TYPE_ALIASES
@@ -90,7 +114,7 @@ impl Directory<'_> {
                 let Some(table) = table else { return Ok(()) };
                 let mut checks = table.properties.checks.iter();
                 checks.try_for_each(|(name, it)| {
-                    add(&self.constraints[&(oid, name.clone())], &self.condition_text(it, table))
+                    add(&self.names.constraints[&(oid, name.clone())], &self.condition_text(it, table))
                 })
             }),
             "view" => self.each_relation(|it| match it.view.filter(|_| is_wanted(&it.oid.to_string())) {
@@ -128,6 +152,9 @@ pub(super) fn qualified(name: &FullName) -> String {
     format!("{}.{}", quote_ident(&name.schema), quote_ident(&name.name))
 }
 
-pub(super) fn array_text<'a>(names: impl Iterator<Item = &'a str>) -> String {
-    format!("{{{}}}", names.map(|name| format!("\"{}\"", name.replace('\\', "\\\\").replace('"', "\\\""))).join(","))
+pub fn array_text(names: impl Iterator<Item = impl AsRef<str>>) -> String {
+    format!(
+        "{{{}}}",
+        names.map(|name| format!("\"{}\"", name.as_ref().replace('\\', "\\\\").replace('"', "\\\""))).join(",")
+    )
 }

@@ -15,6 +15,7 @@ mod foreign_keys;
 mod keys;
 mod maps;
 mod named_relations;
+mod names;
 mod partitions;
 mod rights;
 mod rows;
@@ -26,7 +27,10 @@ use std::{
 
 pub use directory::Directory;
 use expression::oids::type_named;
+pub use maps::array_text;
 use model::{FullName, TableColumn, Type};
+pub use names::KeptNames;
+pub use rows::relation_column;
 
 pub struct Relation {
     pub oid: u32,

@@ -18,7 +18,8 @@ impl Directory<'_> {
         rows: &mut Rows,
     ) -> Result<()> {
         let mut add = |class: u32, object: u32, text: Text| {
-            let mut others = text.relations().filter_map(|name| self.relations.get(&name)).filter(|&&it| it != oid);
+            let mut others =
+                text.relations().filter_map(|name| self.names.relations.get(&name)).filter(|&&it| it != oid);
             others.try_for_each(|other| rows.add(&[&class, &object, &PG_CLASS, other, &0, &'n']))
         };
         if let Some(table) = table {
@@ -28,7 +29,7 @@ impl Directory<'_> {
             for (name, check) in &table.properties.checks {
                 add(
                     PG_CONSTRAINT,
-                    self.constraints[&(oid, name.clone())],
+                    self.names.constraints[&(oid, name.clone())],
                     Text::Formula(&check.condition.sql, &table.schema),
                 )?;
             }

@@ -5,7 +5,7 @@ use std::{fmt::Display, sync::Arc};
 use expression::quote_ident;
 use itertools::Itertools;
 use model::{
-    CheckConstraint, Formula, FullName, Generated, KeyKind, Properties, Result, SequenceId, Table, UniqueKey,
+    CheckConstraint, Formula, Generated, KeyKind, Properties, Result, SequenceId, Table, UniqueKey, View,
     partitions::PartitionStrategy,
 };
 
@@ -34,9 +34,9 @@ pub(super) fn key_names(partition: &str, parent: &Table, is_taken: impl Fn(&str)
 
 impl Directory<'_> {
     /// If it is a partition: the table that it seems to be, and its parent.
-    pub(super) fn partition(&self, name: &FullName) -> Option<(Table, Arc<Table>)> {
-        let (key_names, view) = (self.partitions.get(name)?, self.schema.view(name)?);
-        let (parent, order) = (self.schema.table_by_origin(view.sources.first()?.table?)?, positions_in_parent(&view));
+    pub(super) fn partition(&self, view: &View) -> Option<(Table, Arc<Table>)> {
+        let (name, key_names) = (&view.name, self.names.partitions.get(&view.name)?);
+        let (parent, order) = (self.parents.get(self.schema, view.sources.first()?.table?)?, positions_in_parent(view));
         let moved = |all: &[usize]| all.iter().filter_map(|at| order.iter().position(|own| own == at)).collect();
         let theirs = &parent.properties;
         let check = |it: &CheckConstraint| CheckConstraint { columns: moved(&it.columns), ..it.clone() };
@@ -56,18 +56,22 @@ impl Directory<'_> {
             }
         }
         let columns = order.iter().map(|&at| parent.columns[at].clone()).collect();
-        let table = Table::new(origin_of_oid(self.relations[name]), name.clone(), columns, parent.distribution.clone());
+        let table =
+            Table::new(origin_of_oid(self.names.relations[name]), name.clone(), columns, parent.distribution.clone());
         Some((Table { properties, ..table }, parent))
     }
 
     pub(super) fn all_partitions(&self) -> impl Iterator<Item = (Table, Arc<Table>)> {
-        self.partitions.keys().inspect(|_| model::interrupt::poll()).filter_map(|name| self.partition(name))
+        let all = || self.names.partitions.keys().filter_map(|name| self.schema.view(name));
+        self.wanted(all, |it| self.view_of(it)).filter_map(|view| self.partition(&view))
     }
 
     /// The OIDs of a partition and its indexes, each with that of the parent's.
     fn inherited(&self, table: &Table, parent: &Table) -> Vec<(u32, u32)> {
-        let keys =
-            self.partitions[&table.full_name()].iter().zip(&parent.properties.keys).filter(|it| it.1.1.is_enforced);
+        let keys = self.names.partitions[&table.full_name()]
+            .iter()
+            .zip(&parent.properties.keys)
+            .filter(|it| it.1.1.is_enforced);
         let indexes = keys.map(|(own, (theirs, _))| (self.part_oid(table, own), self.part_oid(parent, theirs)));
         [(oid_of_origin(table.origin), oid_of_origin(parent.origin))].into_iter().chain(indexes).collect()
     }
@@ -83,9 +87,10 @@ impl Directory<'_> {
             for (at, (own, theirs)) in self.inherited(&table, &parent).into_iter().enumerate() {
                 rows.add(&[&PG_CLASS, &own, &PG_CLASS, &theirs, &0, &if at == 0 { 'a' } else { 'P' }])?;
             }
-            let keys = self.partitions[&table.full_name()].iter().zip(&parent.properties.keys);
+            let keys = self.names.partitions[&table.full_name()].iter().zip(&parent.properties.keys);
             for (own, (theirs, _)) in keys.filter(|it| it.1.1.kind != KeyKind::Index) {
-                let oid = |table: &Table, name: &String| self.constraints[&(oid_of_origin(table.origin), name.clone())];
+                let oid =
+                    |table: &Table, name: &String| self.names.constraints[&(oid_of_origin(table.origin), name.clone())];
                 rows.add(&[&PG_CONSTRAINT, &oid(&table, own), &PG_CONSTRAINT, &oid(&parent, theirs), &0, &'P'])?;
             }
         }

@@ -71,17 +71,33 @@ impl Rows<'_> {
     }
 }
 
+/// The column with the OID of the relation that each row is about, in those tables that can be read for one relation.
+pub fn relation_column(table: &str) -> Option<&'static str> {
+    Some(match table {
+        "pg_class" => "oid",
+        "pg_attribute" => "attrelid",
+        "pg_attrdef" => "adrelid",
+        "pg_constraint" => "conrelid",
+        "pg_index" => "indrelid",
+        "pg_inherits" => "inhrelid",
+        "pg_policy" => "polrelid",
+        "pg_sequence" => "seqrelid",
+        _ => return None,
+    })
+}
+
 impl Directory<'_> {
+    /// `only` is a value of the table's `relation_column`. Then rows with another may be left out.
     pub fn rows<'a>(
         &self,
-        table: &str,
+        (table, only): (&str, Option<u32>),
         types: &[Type],
         count: &'a mut dyn FnMut(usize) -> Result<()>,
     ) -> Result<Rows<'a>> {
         let held_as = |ty| if let Type::Reg(_) = ty { Type::Bytea } else { ty };
         let columns = types.iter().map(|&ty| (ColumnBuilder::new(held_as(ty), TimeZone::default()), ty)).collect();
         let mut rows = Rows { pieces: Vec::new(), longest_piece_rows: 0, columns, rows: 0, texts: Vec::new(), count };
-        self.fill(table, &mut rows)?;
+        self.narrowed(only, || self.fill(table, &mut rows))?;
         rows.end_piece().map(|()| rows)
     }
 
@@ -153,9 +169,12 @@ impl Directory<'_> {
     fn class(&self, relation: Described, rows: &mut Rows) -> Result<()> {
         let (schema, Described { oid, name, columns, properties, table, kind, .. }) =
             (self.schema_oid(&relation), relation);
-        let (tuples, pages, identity) = match table.map(|table| self.schema.size(table.id)) {
+        let (tuples, pages, identity) = match table {
             Some(_) if properties.partition_bound.is_some() => (-1.0, 0, 'd'),
-            Some((tuples, bytes)) => (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'd'),
+            Some(table) => {
+                let (tuples, bytes) = self.schema.size(table.id);
+                (tuples as f32, bytes.div_ceil(PAGE_BYTES).min(i32::MAX as u64), 'd')
+            }
             None => (-1.0, 0, 'n'),
         };
         let kind = if properties.materialized.is_some() { 'm' } else { kind };
@@ -177,7 +196,7 @@ impl Directory<'_> {
             &columns.len(),
             &checks,
             // PostgreSQL has triggers for foreign keys, and its tools look for those keys only where it does.
-            &table.is_some_and(|table| self.with_foreign_keys.contains(&table.origin)),
+            &table.is_some_and(|table| self.names.with_foreign_keys.contains(&table.origin)),
             &properties.partitioned.as_ref().is_some_and(|scheme| !scheme.bounds.is_empty()),
             &properties.row_security.as_ref().is_some_and(|it| it.is_enabled),
             &properties.row_security.as_ref().is_some_and(|it| it.is_forced),
@@ -204,7 +223,7 @@ impl Directory<'_> {
         }
         let Some(table) = relation.table else { return Ok(()) };
         table.properties.checks.iter().try_for_each(|(name, check)| {
-            let (oid, schema) = (self.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
+            let (oid, schema) = (self.names.constraints[&(relation.oid, name.clone())], self.schema_oid(&relation));
             let (numbers, condition) =
                 (super::keys::numbers(&check.columns), format!("({})", self.condition_text(check, table)));
             rows.add(&[
@@ -236,15 +255,17 @@ impl Directory<'_> {
         for needed in crate::bind::grouped_keys(view, self.schema, &self.environment) {
             let table = self.schema.table_by_origin(needed.origin());
             let Some((name, _)) = table.as_ref().and_then(|table| needed.key_in(table)) else { continue };
-            let key = self.constraints[&(oid_of_origin(needed.origin()), name.clone())];
+            let key = self.names.constraints[&(oid_of_origin(needed.origin()), name.clone())];
             rows.add(&[&PG_REWRITE, &oid, &super::keys::PG_CONSTRAINT, &key, &0, &'n'])?;
         }
         // From this row, pg_dump works out the order in which to refresh them.
         if let Some(schema) = self.schemas.get(&view.name.schema).filter(|_| !view.is_plain()) {
             rows.add(&[&PG_CLASS, &oid, &PG_NAMESPACE, schema, &0, &'n'])?;
         }
-        let read =
-            view.sources.iter().filter_map(|it| it.table.map(oid_of_origin).or(self.relations.get(&it.name).copied()));
+        let read = view
+            .sources
+            .iter()
+            .filter_map(|it| it.table.map(oid_of_origin).or(self.names.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
         all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &PG_CLASS, read, &0, kind]))
     }

@@ -16,14 +16,9 @@ impl DefinitionBinder<'_, '_> {
             Statement::CreateTable { table, .. } => ("CREATE TABLE", Vec::new(), self.recounted(None, table)),
             Statement::AlterTable(Some(it)) => {
                 let renames = self.follow_within(it);
-                let mut after = self.partitions_following(&it.new)?;
-                for step in &mut after {
-                    if let Statement::CreateView { view, .. } = step {
-                        *view = renamed_in_view(view, &renames).into();
-                    }
-                }
-                after.extend(self.recounted(Some((&it.old, &it.dependents)), &it.new));
-                (it.tag, self.views_following(&renames), after)
+                let partitions = self.partitions_following(&it.old, &it.new)?.into_iter();
+                it.dependents.partitions = partitions.map(|view| renamed_in_view(&view, &renames).into()).collect();
+                (it.tag, self.views_following(&renames), self.recounted(Some((&it.old, &it.dependents)), &it.new))
             }
             Statement::RenameView { tag, old, new, .. } => {
                 if let Some(partition) = self.resolver().as_partition(old.clone()) {

@@ -59,6 +59,10 @@ impl DefinitionBinder<'_, '_> {
             {
                 name_taken(&view.name.name)
             }
+            Statement::AlterTable(Some(it)) => {
+                let taken = it.dependents.new_partition.as_ref().filter(|view| is_taken(&view.name));
+                taken.map_or(Ok(()), |view| name_taken(&view.name.name))
+            }
             _ => Ok(()),
         }
     }

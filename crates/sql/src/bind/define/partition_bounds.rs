@@ -1,6 +1,6 @@
 //! The bound of a new partition: its values, and whether it overlaps another.
 
-use std::cmp::Ordering;
+use std::{cmp::Ordering, collections::HashMap};
 
 use expression::Coercion;
 use itertools::{Itertools, izip};
@@ -13,7 +13,7 @@ use super::{DefinitionBinder, fail};
 use crate::{
     bind::{
         query::{Clause, Scope, names_in},
-        resolve::{NULL, bound_text, scheme_of},
+        resolve::{NULL, bound_text, first_values, scheme_of},
     },
     parse::expr_in,
 };
@@ -40,7 +40,8 @@ impl DefinitionBinder<'_, '_> {
             }
             _ => return fail(SqlState::INVALID_TABLE_DEFINITION, "the bound does not suit the partition key"),
         };
-        for other in &scheme.bounds {
+        let values = first_values(scheme.bounds.iter().chain([&bound]), key[0].ty);
+        for other in scheme.bounds.iter().filter(|other| values.iter().all(|it| may_overlap(&bound, other, it))) {
             if self.overlap(&bound, other, &key)? {
                 let message = format!("partition \"{name}\" would overlap the one that is {}", bound_text(other));
                 return fail(SqlState::INVALID_OBJECT_DEFINITION, message);
@@ -113,5 +114,20 @@ impl DefinitionBinder<'_, '_> {
             }
             _ => Ok(one == other),
         }
+    }
+}
+
+/// Goes by the key's first column alone, and so is quick. `values` are the bounds' `first_values`.
+fn may_overlap(one: &PartitionBound, other: &PartitionBound, values: &HashMap<&str, Value>) -> bool {
+    let place = |ends: &[PartitionEnd]| (ends[0] == PartitionEnd::Max, ends[0].literal().map(|it| &values[it]));
+    match (one, other) {
+        (PartitionBound::Range { from, to }, PartitionBound::Range { from: other_from, to: other_to }) => {
+            place(from) <= place(other_to) && place(other_from) <= place(to)
+        }
+        (PartitionBound::List(ours), PartitionBound::List(theirs)) => {
+            interrupt::poll();
+            ours.iter().any(|own| theirs.iter().any(|it| values.get(&**own) == values.get(&**it)))
+        }
+        _ => one == other,
     }
 }

@@ -24,16 +24,16 @@ use super::{
     refuse,
 };
 use crate::{
-    Alteration, OldRows, Statement,
+    Alteration, Dependents, OldRows, Statement,
     bind::{
         describe::grouped_keys,
         query::QueryBinder,
-        resolve::{Partition, condition, positions_in_parent, scheme_of},
+        resolve::{Partition, condition, partition_query, positions_in_parent, scheme_of},
         write::WriteBinder,
     },
     lower::tree,
     parse::{self, Action, Contents, Name, PartitionCommand, Syntax, parse},
-    quote, quote_full_name,
+    quote_full_name,
 };
 
 /// What a partition's view does not take from the parent.
@@ -90,9 +90,9 @@ impl DefinitionBinder<'_, '_> {
         let order = positions(&old, columns, "PARTITION OF")?;
         let order = if self.schema.is_being_restored() { order } else { Vec::new() };
         let outline = Outline { name, order, properties: Properties { acl, ..Default::default() } };
-        let (mut steps, partition) = self.add_bound(old, outline, bound, validates)?;
-        steps.push(Statement::CreateView { view: partition.view, or_replace: false });
-        Ok(steps)
+        let (mut alteration, partition) = self.add_bound(old, outline, bound, validates)?;
+        alteration.dependents.new_partition = Some(partition.view);
+        Ok(vec![Statement::AlterTable(Some(alteration.into()))])
     }
 
     /// The table's rows are copied into its new parent.
@@ -116,7 +116,8 @@ impl DefinitionBinder<'_, '_> {
             ..Default::default()
         };
         let outline = Outline { name: table.full_name(), order, properties: kept };
-        let (mut steps, partition) = self.add_bound(old, outline, bound, true)?;
+        let (alteration, partition) = self.add_bound(old, outline, bound, true)?;
+        let mut steps = vec![Statement::AlterTable(Some(alteration.into()))];
         let (view, parent) = (partition.view.clone(), partition.parent.clone());
         let [into, from] = [&parent, &table].map(|it| quote_full_name(&it.full_name()));
         let sql = format!("INSERT INTO {into} OVERRIDING SYSTEM VALUE SELECT * FROM {from}");
@@ -179,7 +180,7 @@ impl DefinitionBinder<'_, '_> {
         mut outline: Outline,
         written: &PartitionBound,
         validates: bool,
-    ) -> Result<(Vec<Statement>, Partition)> {
+    ) -> Result<(Alteration, Partition)> {
         let (bound, mut new) = (self.new_bound(&old, &outline.name.name, written)?, Table::clone(&old));
         new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.push(bound.clone()));
         if scheme_of(&old)?.has_default() {
@@ -189,8 +190,7 @@ impl DefinitionBinder<'_, '_> {
         new.properties.missing_partitions.remove(&outline.name);
         outline.properties.partition_bound = Some(bound.clone().into());
         let view = view_of(&new, outline)?;
-        let steps = self.repartition(old, new.clone(), rows)?;
-        Ok((steps, Partition { view, parent: new.into(), bound }))
+        Ok((self.repartition(old, new.clone(), rows)?, Partition { view, parent: new.into(), bound }))
     }
 
     fn none_within(&self, table: &Arc<Table>, bound: &PartitionBound) -> Result<OldRows> {
@@ -211,28 +211,19 @@ impl DefinitionBinder<'_, '_> {
         binder.builder.finish(tree::filter(plan, [never[0].into()]), never, Vec::new()).map(OldRows::Validate)
     }
 
-    fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Vec<Statement>> {
+    fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Alteration> {
         self.resolver().need(&old, None);
-        let mut steps = self.partitions_following(&new)?;
-        let alteration = Alteration { tag: "", old, new, rows, dependents: Default::default() };
-        steps.insert(0, Statement::AlterTable(Some(Box::new(alteration))));
-        Ok(steps)
+        // Only a default partition depends on the others' bounds.
+        let default = scheme_of(&new)?.has_default().then(|| self.resolver().partitions_of(&new)).into_iter().flatten();
+        let default = default.filter(|it| it.properties.partition_bound.as_deref() == Some(&PartitionBound::Default));
+        let dependents = Dependents { partitions: following(default, &new)?, ..Default::default() };
+        Ok(Alteration { tag: "", old, new, rows, dependents })
     }
 
-    /// What gives the table's partitions its new columns, and its default partition the rows that no other has.
-    pub fn partitions_following(&self, new: &Table) -> Result<Vec<Statement>> {
-        let mut steps = Vec::new();
-        for old in self.resolver().partitions_of(new) {
-            if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
-                let (name, properties) = (old.name.clone(), old.properties.clone());
-                let mut view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
-                if old.properties.row_security.is_some() {
-                    follow_columns(&old, Arc::make_mut(&mut view), new)?;
-                }
-                steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
-            }
-        }
-        Ok(steps)
+    /// Those of the table's partitions that change with its new name or columns.
+    pub fn partitions_following(&self, old: &Table, new: &Table) -> Result<Vec<Arc<View>>> {
+        let is_due = !new.is_called(&old.full_name()) || new.columns != old.columns;
+        following(is_due.then(|| self.resolver().partitions_of(new)).into_iter().flatten(), new)
     }
 
     fn detach_partition(&mut self, name: &Name, parent: &Table) -> Result<Vec<Statement>> {
@@ -255,7 +246,7 @@ impl DefinitionBinder<'_, '_> {
         table.properties.foreign_keys = partition.foreign_keys();
         self.record_needs(&mut table);
         let recounts = self.recounted(None, &table);
-        let query = self.step(&partition.view.sql, |binder, syntax| {
+        let query = self.step(&self.resolver().query_of(&partition.view)?, |binder, syntax| {
             let Syntax::Query(query) = syntax else { unreachable!("the text is a query") };
             let rows = binder.query(query)?;
             WriteBinder::new(binder).finish_new_rows(&table, rows)
@@ -292,7 +283,7 @@ impl DefinitionBinder<'_, '_> {
         self.resolver().note_partition_use(&old, PartitionUse::Causes(PartitionEvent::Removed));
         // The commit of a validation fails if others have written meanwhile. Their rows might be in no partition.
         let rows = self.none_within(&old, &partitions[0].bound)?;
-        steps.extend(self.repartition(old, new, rows)?);
+        steps.push(Statement::AlterTable(Some(self.repartition(old, new, rows)?.into())));
         Ok(steps)
     }
 
@@ -366,14 +357,27 @@ impl Partition {
     }
 }
 
+/// Those of the partitions that change with their parent, as they become.
+fn following(partitions: impl Iterator<Item = Arc<View>>, parent: &Table) -> Result<Vec<Arc<View>>> {
+    let mut changed = Vec::new();
+    for old in partitions.inspect(|_| interrupt::poll()) {
+        let (name, properties) = (old.name.clone(), old.properties.clone());
+        let mut view = view_of(parent, Outline { name, order: positions_in_parent(&old), properties })?;
+        if old.properties.row_security.is_some() {
+            follow_columns(&old, Arc::make_mut(&mut view), parent)?;
+        }
+        changed.extend((view != old).then_some(view));
+    }
+    Ok(changed)
+}
+
 fn view_of(parent: &Table, Outline { name, order, properties }: Outline) -> Result<Arc<View>> {
     let order = order.into_iter().chain(0..parent.columns.len()).unique();
     let shown = order.filter(|at| !parent.properties.hidden.contains(at));
     let mut columns = shown.map(|at| parent.columns[at].clone()).collect_vec();
     columns.iter_mut().for_each(|column| column.not_null = false);
-    let (listed, from) = (columns.iter().map(|it| quote(&it.name)).join(", "), quote_full_name(&parent.full_name()));
     let sql =
-        format!("SELECT {listed} FROM {from} WHERE {}", condition(parent, properties.partition_bound.as_deref())?);
+        partition_query(&columns, &parent.full_name(), &condition(parent, properties.partition_bound.as_deref())?);
     let known = parent.columns.iter().map(|column| column.name.clone()).collect();
     let source =
         ViewSource { name: parent.full_name(), is_qualified: true, table: Some(parent.origin), columns: known };

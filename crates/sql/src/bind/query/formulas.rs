@@ -12,7 +12,7 @@ use super::{
     views::literal_clock,
 };
 use crate::{
-    bind::resolve::{Found, condition},
+    bind::resolve::Found,
     lower::tree,
     parse::{expr_in, identifier},
 };
@@ -96,7 +96,7 @@ impl QueryBinder<'_> {
 
     /// Whether `row` lies within the bound, or without one, in any partition.
     pub fn is_within(&mut self, parent: &Table, bound: Option<&PartitionBound>, row: &[Column]) -> Result<Expr> {
-        Ok(self.check(&Formula { sql: condition(parent, bound)?, written: None }, parent, row)?.0)
+        Ok(self.check(&Formula { sql: self.resolver.bound_condition(parent, bound)?, written: None }, parent, row)?.0)
     }
 }
 

@@ -157,7 +157,8 @@ impl QueryBinder<'_> {
                 self.labelled(Logical::Values { columns, rows: table.rows }, fields, label, alias)?
             }
             Named::Catalog(relation) => {
-                let rows = self.catalog_relation(relation)?;
+                let only = self.wanted_relation(&label);
+                let rows = self.catalog_relation(relation, only)?;
                 self.relation(rows, &name.name, alias).map(|bound| self.with_tableoid(bound, relation))?
             }
             Named::View(view) if self.is_outlining => {
@@ -205,7 +206,7 @@ impl QueryBinder<'_> {
         let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
         let label = alias.as_ref().map_or(name.clone(), |alias| identifier(&alias.name));
         if let Some(relation) = Self::catalog_table_function(&name).filter(|_| args.is_empty() && !with_ordinality) {
-            return self.catalog_relation(relation).and_then(|rows| self.relation(rows, &name, alias));
+            return self.catalog_relation(relation, None).and_then(|rows| self.relation(rows, &name, alias));
         }
         if name == "pg_options_to_table" && !with_ordinality {
             return self.options_to_table(args).and_then(|rows| self.relation(rows, &name, alias));

@@ -24,6 +24,7 @@ mod join;
 mod json;
 mod marks;
 mod naming;
+mod one_relation;
 mod ordered_set;
 mod origins;
 mod output;

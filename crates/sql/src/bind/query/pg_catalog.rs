@@ -35,6 +35,8 @@ pub struct State<'a> {
     bytes: usize,
     /// Those of the functions that are being written out, innermost last.
     pub arguments: Vec<Vec<Expr>>,
+    /// What the WHERE of the SELECT whose FROM is being bound says of the catalog's tables.
+    pub wanted: Vec<super::one_relation::Wanted>,
     /// Whether the statement reads one of its relations.
     pub is_read: bool,
     /// The type of the elements, if the statement has called `_pg_expandarray`.
@@ -47,7 +49,8 @@ impl Relation {
             let schema = MemorySchema::default();
             let mut binder = QueryBinder::new(&schema, &Default::default(), Parameters::NONE);
             binder.is_outlining = true;
-            let outputs = binder.catalog_relation(self).expect("the catalog's views are valid").outputs.into_iter();
+            let outputs =
+                binder.catalog_relation(self, None).expect("the catalog's views are valid").outputs.into_iter();
             let column = |(name, value): (_, Expr)| TableColumn {
                 name,
                 ty: expression::oids::without_modifier(value.ty()),
@@ -74,10 +77,11 @@ impl<'a> QueryBinder<'a> {
             .with_hint("shardline.tables lists the tables. For more, give the node more memory."))
     }
 
-    pub fn catalog_relation(&mut self, relation: &'static Relation) -> Result<Rows> {
+    /// `only` is as for `Directory::rows`.
+    pub fn catalog_relation(&mut self, relation: &'static Relation, only: Option<u32>) -> Result<Rows> {
         self.catalog.is_read = true;
         let rows = match &relation.definition {
-            Definition::Table(constants) => self.catalog_table(relation, constants)?,
+            Definition::Table(constants) => self.catalog_table(relation, constants, only)?,
             Definition::View(text) => {
                 let parsed = parse(text)?;
                 let Syntax::Query(query) = parsed[0].syntax() else {
@@ -96,7 +100,12 @@ impl<'a> QueryBinder<'a> {
         Ok(rows)
     }
 
-    fn catalog_table(&mut self, relation: &'static Relation, constants: &[Option<&str>]) -> Result<Rows> {
+    fn catalog_table(
+        &mut self,
+        relation: &'static Relation,
+        constants: &[Option<&str>],
+        only: Option<u32>,
+    ) -> Result<Rows> {
         let (mut outputs, mut varying, mut fixed) = (Vec::new(), Vec::new(), Vec::new());
         for (TableColumn { name, ty, .. }, constant) in izip!(relation.table_columns(), constants) {
             let column = self.builder.names.column(format!("{}.{name}", relation.name.name), *ty);
@@ -116,7 +125,7 @@ impl<'a> QueryBinder<'a> {
         if !self.is_outlining && self.parameters.will_run() {
             let (directory, types) = (self.directory(), varying.iter().map(|column| column.ty).collect_vec());
             let count = &mut |bytes| self.count_catalog(bytes);
-            let rows = directory.rows(&relation.name.name, &types, count)?;
+            let rows = directory.rows((&relation.name.name, only), &types, count)?;
             (pieces, rows_each) = (rows.pieces, rows.longest_piece_rows as u64);
         }
         let plan = if pieces.is_empty() {

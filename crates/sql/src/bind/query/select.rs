@@ -29,7 +29,10 @@ impl QueryBinder<'_> {
         refuse_other_dialects(select)?;
         self.builder.count_relation()?;
         let is_of_exists = std::mem::take(&mut self.next_select_is_of_exists);
-        let Relation { mut plan, scope, order } = self.tables(&select.from)?;
+        let outer = std::mem::replace(&mut self.catalog.wanted, super::one_relation::wanted_in(select));
+        let tables = self.tables(&select.from);
+        self.catalog.wanted = outer;
+        let Relation { mut plan, scope, order } = tables?;
         // PostgreSQL joins these tables with the outer ones. Any other subquery it runs again for each outer row.
         if is_of_exists {
             self.builder.draw_once(&mut plan);

@@ -35,8 +35,9 @@ impl QueryBinder<'_> {
         if self.resolver.open_views.iter().map(|open| &open.name).chain(defined).contains(name) {
             return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
         }
-        self.write_out(crate::memory_needed(&view.sql) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
-        let parsed = parse(&view.sql)?;
+        let sql = self.resolver.query_of(&view)?;
+        self.write_out(crate::memory_needed(&sql) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
+        let parsed = parse(&sql)?;
         let Some(Syntax::Query(query)) = parsed.first().map(|parsed| parsed.syntax()) else {
             return Err(Error::internal("a view's text is not a query"));
         };

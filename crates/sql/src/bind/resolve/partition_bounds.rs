@@ -1,17 +1,21 @@
 //! The text of a partition's bound, and of the condition that it stands for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
+use expression::{ColumnBuilder, TimeZone};
 use itertools::Itertools;
 use model::{
-    Result, SqlState, Table,
+    Physical, Result, SqlState, Table, Type, Value,
     partitions::{PartitionBound, PartitionEnd, PartitionScheme},
 };
 
 use super::fail;
-use crate::quote;
+use crate::{pg_catalog::array_text, quote};
 
 pub const NULL: &str = "NULL";
+
+/// Up to so many ranges are tested one by one, which lets a scan pass over row groups.
+const MOST_TESTED_RANGES: usize = 16;
 
 pub fn scheme_of(table: &Table) -> Result<&PartitionScheme> {
     match &table.properties.partitioned {
@@ -44,6 +48,57 @@ pub fn condition(parent: &Table, bound: Option<&PartitionBound>) -> Result<Strin
             not_null.chain([(from, [">=", ">"]), (to, ["<", "<="])].into_iter().filter_map(compared)).join(" AND ")
         }
     })
+}
+
+/// As `condition`. Where there are many ranges with gaps between them, it searches their ends instead of testing each.
+/// The builds before cluster version 7 lack that function, so it is for plans only, and never stored.
+pub fn quick_condition(parent: &Table, bound: Option<&PartitionBound>) -> Result<String> {
+    let scheme = scheme_of(parent)?;
+    let (None | Some(PartitionBound::Default), &[at]) = (bound, &scheme.columns[..]) else {
+        return condition(parent, bound);
+    };
+    let (runs, key) = (merged(&scheme.bounds), &parent.columns[at]);
+    let Some(values) = (runs.len() > MOST_TESTED_RANGES).then(|| first_values(&runs, key.ty)).flatten() else {
+        return condition(parent, bound);
+    };
+    let ends = runs.iter().flat_map(|run| match run {
+        PartitionBound::Range { from, to } => [from.first(), to.first()],
+        _ => [None; 2],
+    });
+    let starts_within = ends.clone().flatten().contains(&PartitionEnd::Min);
+    let thresholds = ends.flatten().filter_map(PartitionEnd::literal).sorted_by_cached_key(|it| &values[it]);
+    let (column, listed) = (quote(&key.name), array_text(thresholds.map(unquoted)).replace('\'', "''"));
+    let is_in_any =
+        format!("{column} IS NOT NULL AND width_bucket({column}, '{listed}') % 2 = {}", u8::from(!starts_within));
+    Ok(if bound.is_some() { format!("NOT ({is_in_any})") } else { is_in_any })
+}
+
+/// The values that the bounds have for the key's first column, by their literals. None unless those of this type can be read
+/// without the catalog, and sort as `Value`s do.
+pub fn first_values<'a>(
+    bounds: impl IntoIterator<Item = &'a PartitionBound>,
+    ty: Type,
+) -> Option<HashMap<&'a str, Value>> {
+    if matches!(ty, Type::Enum(_))
+        || matches!(ty.physical(), Physical::KeyedBytes | Physical::Interval | Physical::Bytes)
+    {
+        return None;
+    }
+    let (mut literals, mut column) = (Vec::new(), ColumnBuilder::new(ty, TimeZone::default()));
+    for bound in bounds {
+        match bound {
+            PartitionBound::Default => {}
+            PartitionBound::List(values) => literals.extend(values.iter().map(String::as_str).filter(|it| *it != NULL)),
+            PartitionBound::Range { from, to } => literals.extend([from, to].iter().filter_map(|it| it[0].literal())),
+        }
+    }
+    literals.iter().try_for_each(|literal| column.append_text(unquoted(literal).as_bytes())).ok()?;
+    let values = column.finish();
+    Some(literals.into_iter().enumerate().map(|(at, literal)| (literal, Value::from_array(&values, at))).collect())
+}
+
+fn unquoted(literal: &str) -> String {
+    literal[1..literal.len() - 1].replace("''", "'")
 }
 
 pub fn any_of(parent: &Table, bounds: &[PartitionBound]) -> Result<String> {

@@ -1,14 +1,15 @@
 //! The names of declared partitions. Each is a view of the rows of its parent that lie within its bound.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
+use itertools::Itertools;
 use model::{
-    Table, View, interrupt,
+    FullName, Result, Table, TableColumn, View, interrupt,
     partitions::{PartitionBound, PartitionEvent, PartitionUse},
 };
 
-use super::{Resolver, relations::Named};
-use crate::parse::Name;
+use super::{Resolver, condition, quick_condition, relations::Named};
+use crate::{parse::Name, quote, quote_full_name};
 
 pub struct Partition {
     pub view: Arc<View>,
@@ -26,6 +27,23 @@ impl Resolver<'_> {
         let bound = view.properties.partition_bound.as_deref()?.clone();
         let Named::Table(parent) = self.bound_to(view.sources.first()?)? else { return None };
         Some(Partition { view, parent, bound })
+    }
+
+    /// The condition of a partition, or without a bound, of any of them, as this cluster best tests it.
+    pub fn bound_condition(&self, parent: &Table, bound: Option<&PartitionBound>) -> Result<String> {
+        if self.schema.has_view_ids() { quick_condition(parent, bound) } else { condition(parent, bound) }
+    }
+
+    /// The query that a view stands for. That of a default partition follows from all other bounds.
+    pub fn query_of<'v>(&self, view: &'v Arc<View>) -> Result<Cow<'v, str>> {
+        let is_default = view.properties.partition_bound.as_deref() == Some(&PartitionBound::Default);
+        Ok(match is_default.then(|| self.as_partition(view.clone())).flatten() {
+            Some(Partition { parent, bound, .. }) => {
+                let (columns, from) = (&view.columns, &view.sources[0].name);
+                partition_query(columns, from, &self.bound_condition(&parent, Some(&bound))?).into()
+            }
+            None => view.sql.as_str().into(),
+        })
     }
 
     pub fn note_partition_use(&self, parent: &Table, it: PartitionUse) {
@@ -58,4 +76,9 @@ impl Resolver<'_> {
 pub fn positions_in_parent(partition: &View) -> Vec<usize> {
     let known = BTreeMap::from_iter(partition.sources[0].columns.iter().zip(0..));
     partition.columns.iter().filter_map(|column| known.get(&column.name).copied()).collect()
+}
+
+pub fn partition_query(columns: &[TableColumn], parent: &FullName, condition: &str) -> String {
+    let listed = columns.iter().map(|column| quote(&column.name)).join(", ");
+    format!("SELECT {listed} FROM {} WHERE {condition}", quote_full_name(parent))
 }
