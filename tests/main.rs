@@ -52,6 +52,7 @@ mod materialized;
 mod memory;
 mod monitoring;
 mod moves;
+mod namesakes;
 mod narrow;
 mod oracles;
 mod overruns;

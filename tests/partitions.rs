@@ -337,3 +337,40 @@ async fn a_savepoint_keeps_the_partitions_that_came_before_it() {
     assert_eq!(client.state("INSERT INTO p VALUES (3)").await, "23514");
     assert_eq!(client.row("SELECT count(*), (TABLE p2) FROM pg_inherits").await, "3|2");
 }
+
+#[tokio::test]
+async fn a_relation_keeps_its_oid_and_its_readers() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE p (k int, n int) PARTITION BY LIST (k); CREATE TABLE t (gone int, n int, k int)").await;
+    client
+        .run("ALTER TABLE t DROP gone; INSERT INTO t VALUES (7, 1); CREATE VIEW v AS TABLE t; CREATE VIEW w AS TABLE v")
+        .await;
+    let oids = client.row("SELECT 't'::regclass::oid, 'v'::regclass::oid").await;
+    client.run("ALTER VIEW v RENAME TO x; CREATE VIEW v AS SELECT 0; ALTER TABLE p ATTACH PARTITION t DEFAULT").await;
+    client.run("ALTER TABLE t RENAME TO u; CREATE OR REPLACE VIEW x AS SELECT n + 1 AS n, k FROM u").await;
+    for step in ["SELECT", "ALTER TABLE p DETACH PARTITION u", "ALTER TABLE p ATTACH PARTITION u FOR VALUES IN (1)"] {
+        client.run(step).await;
+        assert_eq!(client.row("SELECT 'u'::regclass::oid, 'x'::regclass::oid").await, oids, "{step}");
+        assert_eq!(client.row("TABLE w").await, "8|1", "{step}");
+        assert_eq!(client.state("DROP TABLE u").await, "2BP01", "{step}");
+    }
+    client.run("ALTER TABLE p ENABLE ROW LEVEL SECURITY").await;
+    assert_eq!(client.state("ALTER TABLE p DETACH PARTITION u").await, "0A000");
+    client.run("DROP TABLE p CASCADE").await;
+    assert_eq!(client.rows("SELECT viewname FROM pg_views WHERE schemaname = 'public'").await, ["v"]);
+}
+
+#[tokio::test]
+async fn an_attach_conflicts_with_a_new_reader_of_the_table() {
+    let cluster = Cluster::start(1).await;
+    let (first, second) = tokio::join!(cluster.connect(1), cluster.connect(1));
+    let (attach, view) = ("ALTER TABLE p ATTACH PARTITION t DEFAULT", "CREATE VIEW v AS SELECT n FROM t");
+    for (slow, quick) in [(attach, view), (view, attach)] {
+        first.run("DROP TABLE IF EXISTS p, t CASCADE; CREATE TABLE p (n int, k int) PARTITION BY LIST (k)").await;
+        first.run("CREATE TABLE t (gone int, n int, k int); ALTER TABLE t DROP gone").await;
+        first.run(&format!("BEGIN; {slow}")).await;
+        second.run(quick).await;
+        assert_eq!(first.state("COMMIT").await, "40001", "{slow}");
+    }
+}

@@ -165,6 +165,22 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
 }
 
 #[tokio::test]
+async fn the_views_of_a_release_get_ids_and_read_each_other_by_them() {
+    let cluster = saved_cluster(&Path::new(RELEASES).join("5e4a89fa/stopped.tar.xz"));
+    cluster.launcher("up").await;
+    cluster.until_logged(1, &format!("the cluster is at version {}", ClusterVersion::NEWEST)).await;
+    let client = cluster.connect(1).await;
+    let read = r#"SELECT (SELECT count(*) FROM "Old Books"."Tall ""ones"""), (SELECT count(*) FROM late_2023)"#;
+    let (rows, oid) = (client.row(read).await, client.row("SELECT 'heights'::regclass::oid").await);
+    client.run("ALTER VIEW heights RENAME TO moved; CREATE VIEW heights AS SELECT 1").await;
+    client.run("ALTER TABLE events_2023 RENAME TO last_year; ALTER TABLE events ADD more int").await;
+    assert_eq!([client.row(read).await, client.row("SELECT 'moved'::regclass::oid").await], [rows, oid]);
+    for drop in ["DROP VIEW moved", "DROP TABLE last_year"] {
+        assert_eq!(client.state(drop).await, "2BP01");
+    }
+}
+
+#[tokio::test]
 async fn what_has_no_rows_of_its_own_is_kept_too() {
     let cluster = check_what_has_no_rows("7cc14ac4").await;
     assert_eq!(log_in(&cluster, "plain").await.unwrap().row("SELECT count(*) FROM pets").await, "2");

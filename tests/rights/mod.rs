@@ -6,7 +6,7 @@ mod open_transactions;
 mod other_names;
 mod policies;
 mod policy_writes;
-mod random;
+pub mod random;
 mod random_transactions;
 
 use random::{GRANTS, sorted};

@@ -46,9 +46,7 @@ pub fn reads_hidden_rows(needs: &[Need], actor: &Actor, snapshots: [&Snapshot; 2
     };
     let table_behind = |need: &Need| match &need.object {
         Secured::Table(origin) => need.terms.role.map(|_| *origin),
-        Secured::View(name) => {
-            snapshots[0].view(name).filter(|it| it.properties.partition_bound.is_some())?.sources.first()?.table
-        }
+        Secured::View(name) => snapshots[0].view(name)?.parent(),
         _ => None,
     };
     !actor.is_admin()

@@ -8,8 +8,9 @@ use std::{
 
 use catalog::{Change, Snapshot};
 use model::{
-    Error, Result, SqlState, Table, View, ViewSource,
+    Error, RelationKind, Result, SqlState, Table, View, ViewSource,
     acl::{Acl, Kind, Privileges},
+    dependencies::Reference,
     interrupt,
     role::Actor,
 };
@@ -36,7 +37,7 @@ struct Sight {
 /// Fails if `changes` would open a view. Gives the changes that keep its tables from getting policies before the commit.
 pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, actor: &Actor) -> Result<Vec<Change>> {
     let (after, mut read) = (before.with_uncommitted(changes)?, BTreeMap::new());
-    for view in affected_views(changes, before).filter(|view| view.properties.partition_bound.is_none()) {
+    for view in affected_views(changes, before).filter(|view| view.kind() != RelationKind::Partition) {
         let [old, new] = [before, &after].map(|snapshot| acl_of(snapshot, &view));
         let has_readers = || match handover {
             Handover::Named => is_shared(&after, &view),
@@ -98,12 +99,10 @@ fn is_shared(snapshot: &Snapshot, view: &Arc<View>) -> bool {
             }
         }
         reached.extend(layer.iter().map(|view| view.name.clone()));
-        let is_reached = |source: &ViewSource| {
-            let rows = source.table.and_then(|origin| snapshot.table_by_origin(origin));
-            reached.contains(&rows.map_or_else(|| source.name.clone(), |rows| rows.full_name()))
-        };
-        let others = snapshot.views().inspect(|_| interrupt::poll()).filter(|it| !reached.contains(&it.name));
-        layer = others.filter(|above| above.sources.iter().any(is_reached)).collect();
+        let read_as =
+            |view: &Arc<View>| snapshot.table(&view.name).map_or(view.reference(), |it| Reference::Id(it.origin));
+        let readers = snapshot.views_referring(layer.iter().map(read_as).collect());
+        layer = readers.filter(|above| !reached.contains(&above.name)).collect();
     }
     false
 }
@@ -121,11 +120,11 @@ fn acl_of(snapshot: &Snapshot, view: &View) -> Arc<Acl> {
 }
 
 fn partition_of(snapshot: &Snapshot, source: &ViewSource) -> Option<Arc<View>> {
-    source.table.is_none().then(|| snapshot.view(&source.name))?.filter(|it| it.properties.partition_bound.is_some())
+    snapshot.view_read_by(source).filter(|view| view.kind() == RelationKind::Partition)
 }
 
 fn origin_of(snapshot: &Snapshot, source: &ViewSource) -> Option<model::TableId> {
-    source.table.or_else(|| partition_of(snapshot, source)?.sources[0].table)
+    snapshot.view_read_by(source).map_or(source.table, |view| view.parent())
 }
 
 /// With the table that has the rows. None if the source is another view, which reads as its own owner.

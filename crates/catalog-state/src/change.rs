@@ -91,7 +91,7 @@ pub enum Change {
     /// Creates the schema for a session's temporary tables, which lasts as long as this intent stays open. A snapshot
     /// shows it only if this is among its uncommitted changes.
     TemporarySchema(IntentId),
-    /// Makes a view follow the rename of another. Unlike a new definition, this does not conflict with a concurrent rename
+    /// Makes a view follow the rename of one without an id. Unlike a new definition, this does not conflict with a concurrent rename
     /// of another of its sources. A reader that has been dropped or given another text is passed over.
     FollowRename(Box<FollowRename>),
     /// Drops a view by CASCADE, after what it reads. If it is gone already, it is passed over. The commit fails with 40001

@@ -52,6 +52,11 @@ pub fn of(
                 let tables =
                     view.sources.iter().filter_map(|it| it.table.filter(|_| cluster_version >= ClusterVersion::V2));
                 premises.extend(tables.map(Premise::SameColumns));
+                // An ATTACH keeps the table's id but moves its columns, and must have seen all views that read it.
+                let is_table = |id: &TableId| cluster_version >= ClusterVersion::V7 && snapshot.table_by_origin(*id).is_some();
+                premises.extend(view.id.filter(is_table).map(Premise::SameReaders));
+                let read = view.sources.iter().filter_map(|it| it.table.filter(|_| view.parent().is_none()));
+                premises.extend(read.filter(is_table).map(Premise::NotDropped));
                 views.push(view.clone());
             }
             _ => {}
@@ -62,8 +67,8 @@ pub fn of(
     // Also the views that are read through others: two replacements far apart can close a cycle.
     let mut reached = BTreeSet::new();
     while let Some(view) = views.pop() {
-        for source in view.sources.iter().filter(|it| it.table.is_none() && reached.insert(it.name.clone())) {
-            views.extend(snapshot.view(&source.name).inspect(|it| {
+        for source in view.sources.iter().filter(|it| reached.insert(it.reference())) {
+            views.extend(snapshot.view_read_by(source).inspect(|it| {
                 premises.insert(Premise::SameView(it.name.clone()));
             }));
         }

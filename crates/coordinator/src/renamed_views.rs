@@ -1,4 +1,5 @@
-//! Keeps a REVOKE in force for open transactions, if its own transaction has first renamed the view.
+//! Keeps a REVOKE in force for open transactions, if its own transaction has first renamed a view without an id.
+//! Only a cluster that is being upgraded to version 7 has such views.
 //!
 //! Those find a renamed view by its text (`last_seen` in the catalog). If the same commit also drops or replaces it, they
 //! see only that the old name was dropped, and go by the grants that it had then. So those must be the last ones.
@@ -21,7 +22,7 @@ pub fn with_last_grants(snapshot: &Snapshot, mut changes: Vec<Change>) -> Vec<Ch
     for at in 0..changes.len() {
         match &changes[at..] {
             [Change::ExpectView(old), Change::CreateView { view, replace: false }, Change::DropView(name), ..]
-                if *name == old.name =>
+                if *name == old.name && old.id.is_none() =>
             {
                 let first = by_name.remove(name).unwrap_or(at + 2);
                 renamed.entry(first).or_insert_with(|| Renamed { old: old.clone(), acl: old.properties.acl() });

@@ -164,6 +164,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             tables::truncate(run, transaction, tables, restarts).await.map(|()| Outcome::done("TRUNCATE TABLE"))
         }
         Statement::CreateView { view, or_replace } => {
+            let view = Box::pin(tables::identified(run, view)).await?;
             change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
         }
         Statement::RenameView { tag, old, new, readers } => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{ClusterVersion, Error, Result, Table, UniqueKey, logical::Query, temporary::is_temporary};
+use model::{ClusterVersion, Error, Result, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary};
 use sql::{Alteration, OldRows, OnCommit};
 
 use crate::{
@@ -19,7 +19,8 @@ pub async fn create(
     on_commit: Option<OnCommit>,
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
-    let mut table = Table { id, origin: id, ..table };
+    // A detached partition keeps its id as its origin.
+    let mut table = Table { id, origin: if table.origin == TableId::default() { id } else { table.origin }, ..table };
     table.properties.has_undeclared_distribution &= run.view.snapshot.cluster_version() >= ClusterVersion::V3;
     table.properties.in_c.retain(|_| query.is_none() || run.view.snapshot.cluster_version() >= ClusterVersion::V4);
     if is_temporary(&table.schema) {
@@ -42,12 +43,21 @@ pub async fn create(
     Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
 }
 
+/// Gives a new view or partition its id.
+pub async fn identified(run: &Run, view: Arc<View>) -> Result<Arc<View>> {
+    if view.id.is_some() || !view.is_plain() || run.view.snapshot.cluster_version() < ClusterVersion::V7 {
+        return Ok(view);
+    }
+    Ok(Arc::unwrap_or_clone(view).with_id(run.scope.node.catalog.reserve_table_id().await?).into())
+}
+
 /// A table whose rows change is written anew, beside the old one, which older snapshots go on reading.
 pub async fn alter(run: &mut Run, transaction: &mut Transaction, alteration: Alteration) -> Result<()> {
     let Alteration { old, mut new, rows, mut dependents, .. } = alteration;
     transaction.counters.supply(&run.scope.node, &mut new).await?;
-    match &dependents.new_partition {
+    match &mut dependents.new_partition {
         Some(view) => {
+            *view = identified(run, view.clone()).await?;
             // Fails if a restore has the name.
             run.view.snapshot.with_uncommitted(&[Change::CreateView { view: view.clone(), replace: false }])?;
             // Each definition has all bounds, and a transaction may add thousands.

@@ -94,6 +94,7 @@ impl Table {
 
 impl View {
     pub fn since(&self) -> ClusterVersion {
-        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since)).max(self.properties.since())
+        let of_id = self.id.map(|_| ClusterVersion::V7);
+        ClusterVersion::of_all(self.columns.iter().map(TableColumn::since).chain(of_id)).max(self.properties.since())
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{Formula, FullName, KeyKind, Properties, SequenceId, Table, TableId, UniqueKey};
+use crate::{Formula, FullName, KeyKind, Properties, SequenceId, Table, TableId, UniqueKey, View, ViewSource};
 
 /// Tables and types go by their origins. The relations that a view reads are in `View::sources`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -69,6 +69,39 @@ pub enum Mention {
     Part(FullName),
     /// The origin of a table or a type that it needs, or of a sequence that it needs or owns.
     Other(TableId),
+}
+
+/// What the catalog can find a view by, besides its own name and id.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reference {
+    /// It reads the relation with this origin or id. A partition reads its parent.
+    Id(TableId),
+    /// It reads the view of this name, which has no id.
+    Name(FullName),
+    /// It may name relations in constants.
+    Constant,
+}
+
+impl View {
+    pub fn references(&self) -> BTreeSet<Reference> {
+        let has_constant = match self.properties.partition_bound {
+            Some(_) => self.properties.may_name_relations(),
+            None => may_name_relations(&self.sql),
+        };
+        let read = self.sources.iter().filter(|it| it.table.is_some() || !it.name.is_system());
+        read.map(ViewSource::reference).chain(has_constant.then_some(Reference::Constant)).collect()
+    }
+
+    /// That of the views that read it.
+    pub fn reference(&self) -> Reference {
+        self.id.map_or_else(|| Reference::Name(self.name.clone()), Reference::Id)
+    }
+}
+
+impl ViewSource {
+    pub fn reference(&self) -> Reference {
+        self.table.map_or_else(|| Reference::Name(self.name.clone()), Reference::Id)
+    }
 }
 
 impl Needed {

@@ -22,6 +22,7 @@ pub mod format;
 pub mod hash;
 mod ids;
 pub mod interrupt;
+mod kinds;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;
@@ -51,6 +52,7 @@ pub use element::Element;
 pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, OnError, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
+pub use kinds::RelationKind;
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{

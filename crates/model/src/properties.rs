@@ -32,7 +32,7 @@ pub struct Properties {
     pub indexes: BTreeMap<String, IndexHint>,
     /// The columns that no statement can name: those that were dropped, and the key of a random distribution.
     pub hidden: BTreeSet<usize>,
-    /// What a view's text calls the views that have been renamed since, by their positions among its sources.
+    /// What a view's text calls the views without an id that have been renamed since, by their positions among its sources.
     pub written_names: BTreeMap<usize, FullName>,
     /// The columns that loads and compaction sort rows by. No reader relies on it.
     pub cluster_by: Vec<usize>,

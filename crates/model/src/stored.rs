@@ -39,6 +39,7 @@ enum ViewRest {
     Timeless,
     Written(ViewClock),
     With(Option<ViewClock>, Box<Properties>),
+    Identified(TableId, Option<ViewClock>, Box<Properties>),
 }
 
 impl From<Table> for StoredTable {
@@ -64,8 +65,9 @@ impl From<StoredTable> for Table {
 }
 
 impl From<View> for StoredView {
-    fn from(View { name, sql, columns, sources, written, properties }: View) -> Self {
+    fn from(View { id, name, sql, columns, sources, written, properties }: View) -> Self {
         let rest = match written {
+            _ if let Some(id) = id => ViewRest::Identified(id, written, Box::new(properties)),
             _ if !properties.is_empty() => ViewRest::With(written, Box::new(properties)),
             None => ViewRest::Timeless,
             Some(clock) => ViewRest::Written(clock),
@@ -76,11 +78,12 @@ impl From<View> for StoredView {
 
 impl From<StoredView> for View {
     fn from(StoredView { name, sql, columns, sources, rest }: StoredView) -> Self {
-        let (written, properties) = match rest {
-            ViewRest::Timeless => (None, Properties::default()),
-            ViewRest::Written(clock) => (Some(clock), Properties::default()),
-            ViewRest::With(written, properties) => (written, *properties),
+        let (id, written, properties) = match rest {
+            ViewRest::Timeless => (None, None, Properties::default()),
+            ViewRest::Written(clock) => (None, Some(clock), Properties::default()),
+            ViewRest::With(written, properties) => (None, written, *properties),
+            ViewRest::Identified(id, written, properties) => (Some(id), written, *properties),
         };
-        Self { name, sql, columns, sources, written, properties }
+        Self { id, name, sql, columns, sources, written, properties }
     }
 }

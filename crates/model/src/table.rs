@@ -53,8 +53,12 @@ pub struct FullName {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredView", into = "StoredView")]
 pub struct View {
+    /// Tables and views are numbered together. It stays through renames and replacements, and a table keeps its origin as a partition.
+    /// The query of a materialized view has none, since its table stands for both. Nor has any view before cluster version 7.
+    pub id: Option<TableId>,
     pub name: FullName,
     /// The query as it was written. Its names mean what `sources` says, and not what they would mean now.
+    /// A partition's follows from its bound and its parent, so one with an id stores none.
     pub sql: String,
     pub columns: Vec<TableColumn>,
     pub sources: Vec<ViewSource>,
@@ -74,11 +78,11 @@ pub struct ViewClock {
 /// A table or a view that a view's text names, as it was when that view was created.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewSource {
-    /// A view's follows each rename. `View::sources_as_written` has the one in the text.
+    /// As the text has it. But that of a view without an id follows each rename: see `View::sources_as_written`.
     pub name: FullName,
     /// Whether the text gives the schema.
     pub is_qualified: bool,
-    /// The origin of a table of the user's. Anything else goes by `name`.
+    /// The origin of a table, or the id of a view or a partition. What has neither goes by `name`.
     pub table: Option<TableId>,
     /// What its columns were called. The view does not see those that were added since.
     pub columns: Vec<String>,
@@ -90,17 +94,25 @@ impl View {
         self.properties.materialized.is_none()
     }
 
+    pub fn with_id(mut self, id: TableId) -> Self {
+        if self.properties.partition_bound.is_some() {
+            self.sql.clear();
+        }
+        Self { id: Some(id), ..self }
+    }
+
+    /// The origin of the table that it is a partition of.
+    pub fn parent(&self) -> Option<TableId> {
+        self.properties.partition_bound.as_ref().and(self.sources.first()?.table)
+    }
+
     /// Each source, with the name by which the text knows it.
     pub fn sources_as_written(&self) -> impl Iterator<Item = (&FullName, &ViewSource)> {
         let sources = self.sources.iter().enumerate();
         sources.map(|(at, source)| (self.properties.written_names.get(&at).unwrap_or(&source.name), source))
     }
 
-    pub fn reads_view(&self, name: &FullName) -> bool {
-        self.sources.iter().any(|source| source.is_view(name))
-    }
-
-    /// What it becomes when the view `old` is renamed.
+    /// What it becomes when the view `old`, which has no id, is renamed.
     pub fn following(&self, old: &FullName, new: &FullName) -> Self {
         let mut view = self.clone();
         for at in (0..self.sources.len()).filter(|&at| self.sources[at].is_view(old)) {

@@ -1,10 +1,13 @@
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use expression::Environment;
 use model::{
-    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
+    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View, ViewSource,
     acl::Acl,
-    dependencies::Mention,
+    dependencies::{Mention, Reference},
     files::{FileRequest, FoundFiles},
 };
 
@@ -38,6 +41,20 @@ pub trait Schema {
 
     fn view(&self, name: &FullName) -> Option<Arc<View>> {
         self.views().find(|view| view.name == *name)
+    }
+
+    fn view_by_id(&self, id: TableId) -> Option<Arc<View>> {
+        self.views().find(|view| view.id == Some(id))
+    }
+
+    /// None if the source is a table, or is gone.
+    fn view_read_by(&self, source: &ViewSource) -> Option<Arc<View>> {
+        source.table.map_or_else(|| self.view(&source.name), |id| self.view_by_id(id))
+    }
+
+    /// The views that have one of the references.
+    fn views_referring(&self, references: BTreeSet<Reference>) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        Box::new(self.views().filter(move |view| !view.references().is_disjoint(&references)))
     }
 
     /// Among those that need another, it also finds other sessions' temporary tables.

@@ -303,12 +303,12 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             source.columns = table.visible().filter_map(|(at, _)| source.columns.get(at).cloned()).collect();
         }
     }
-    let create = create_view(&view, |source| match source.table {
-        Some(_) => table_of(source).map(|it| (it.full_name(), it.visible().map(|(_, own)| own.name.clone()).collect())),
-        None => {
-            let names = |view: std::sync::Arc<View>| view.columns.iter().map(|column| column.name.clone()).collect();
-            Some((source.name.clone(), schema.view(&source.name).map_or_else(|| source.columns.clone(), names)))
-        }
+    let create = create_view(&view, |source| match table_of(source) {
+        Some(table) => Some((table.full_name(), table.visible().map(|(_, own)| own.name.clone()).collect())),
+        None => match schema.view_read_by(source) {
+            Some(view) => Some((view.name.clone(), view.columns.iter().map(|column| column.name.clone()).collect())),
+            None => source.table.is_none().then(|| (source.name.clone(), source.columns.clone())),
+        },
     });
     let rows = schema.table(&view.name).and_then(|table| table.properties.materialized);
     let create = if rows == Some(model::Materialized::Rows { is_populated: false }) {

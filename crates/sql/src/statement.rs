@@ -84,7 +84,7 @@ pub enum Statement {
         tag: &'static str,
         old: Arc<View>,
         new: Arc<View>,
-        /// The views that name it.
+        /// The views that read it by name, for lack of an id.
         readers: Vec<FullName>,
     },
     DrainNode {

@@ -6,7 +6,7 @@ use catalog::{Snapshot, Ticket};
 use coordinator::View;
 use model::{
     Counter, CounterId, Error, FullName, Result, Table, TableId,
-    dependencies::Mention,
+    dependencies::{Mention, Reference},
     files::{DeclaredLocation, FileRequest, FoundFiles},
 };
 use parking_lot::Mutex;
@@ -258,6 +258,14 @@ impl Schema for Visible<'_> {
 
     fn view(&self, name: &FullName) -> Option<Arc<model::View>> {
         self.facts.view.snapshot.view(name)
+    }
+
+    fn view_by_id(&self, id: TableId) -> Option<Arc<model::View>> {
+        self.facts.view.snapshot.view_by_id(id)
+    }
+
+    fn views_referring(&self, references: BTreeSet<Reference>) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
+        Box::new(self.facts.view.snapshot.views_referring(references))
     }
 
     fn objects(&self, first: usize, count: usize) -> Option<SystemTable> {

@@ -40,6 +40,10 @@ impl Schema for UserTables<'_> {
         self.0.view(name)
     }
 
+    fn view_by_id(&self, id: TableId) -> Option<Arc<model::View>> {
+        self.0.view_by_id(id)
+    }
+
     fn system_table(&self, _: &FullName) -> Option<SystemTable> {
         None
     }

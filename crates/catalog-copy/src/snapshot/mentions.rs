@@ -1,4 +1,4 @@
-//! Finding tables by the names of their parts, and by what they need.
+//! Finding tables by the names of their parts and by what they need, and views by what they refer to.
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
@@ -7,7 +7,11 @@ use catalog_state::state::{
     rows::FrozenRows,
 };
 use itertools::Either;
-use model::{ClusterVersion, Table, TableId, dependencies::Mention, interrupt};
+use model::{
+    ClusterVersion, Table, TableId, View, ViewSource,
+    dependencies::{Mention, Reference},
+    interrupt,
+};
 
 use super::Snapshot;
 
@@ -25,6 +29,29 @@ impl Snapshot {
     pub fn tables_with_constants(&self) -> impl Iterator<Item = Arc<Table>> {
         self.indexed_since(ClusterVersion::V7, |objects| objects.with_constants())
             .filter(|table| table.properties.may_name_relations())
+    }
+
+    pub fn view_by_id(&self, id: TableId) -> Option<Arc<View>> {
+        self.read(|objects| objects.view_by_id(id)).filter(|view| self.shows(&view.name))
+    }
+
+    /// None if the source is a table, or is gone.
+    pub fn view_read_by(&self, source: &ViewSource) -> Option<Arc<View>> {
+        self.read(|objects| objects.view_read_by(source)).filter(|view| self.shows(&view.name))
+    }
+
+    /// The views that have one of the references, in the order of their names.
+    pub fn views_referring(&self, references: BTreeSet<Reference>) -> impl Iterator<Item = Arc<View>> {
+        let views = match self.cluster_version() >= ClusterVersion::V7 {
+            _ if references.is_empty() => None,
+            true => {
+                let names = self.read(|objects| objects.referring(&references));
+                Some(Either::Left(names.into_iter().filter_map(|name| self.view(&name))))
+            }
+            false => Some(Either::Right(self.views())),
+        };
+        let views = views.into_iter().flatten().inspect(|_| interrupt::poll());
+        views.filter(move |view| !view.references().is_disjoint(&references))
     }
 
     /// The tables that an index gives, or all of them if the cluster does not have it yet.

@@ -13,6 +13,7 @@ fn create_view(name: &str, text_bytes: usize) -> Change {
     let (name, sql) = (FullName::new("public", name), "x".repeat(text_bytes));
     Change::CreateView {
         view: Arc::new(View {
+            id: None,
             name,
             sql,
             columns: Vec::new(),

@@ -269,6 +269,7 @@ fn a_refused_commit_changes_nothing_and_stays_refused() {
     let (intent, before) = (bench.begin(), bench.state.records.version);
     let mut changes = add(&segment(intent, ORDERS, &bench.shard()));
     let view = model::View {
+        id: None,
         name: model::FullName::public("regions"),
         sql: String::new(),
         columns: vec![],

@@ -179,6 +179,9 @@ impl<'base> Commit<'base> {
             }
             Change::Truncate(table) => self.clear(rows, &*self.table(rows, table)?)?,
             Change::CreateView { view, replace } => {
+                if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V7) {
+                    super::view_ids::check(&view)?;
+                }
                 if view.is_plain() {
                     definitions::claim_name(&self.objects(rows), &view.name, replace)?;
                 }
@@ -215,6 +218,11 @@ impl<'base> Commit<'base> {
             }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
             Change::Require { .. } if self.has_passed => {}
+            Change::Require { premise: crate::Premise::SameReaders(origin), since }
+                if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V7) =>
+            {
+                premises::check_readers(rows, origin, since)?
+            }
             Change::Require { premise, since } => {
                 premises::check(rows, &premise, since)?;
                 if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use model::{Error, FullName, Table, View, ViewSource};
+use model::{ClusterVersion, Error, FullName, Table, View, ViewSource, dependencies::Reference};
 
 use super::{
     Fault,
@@ -75,7 +75,7 @@ pub(super) fn claim_name(objects: &Objects<Rows>, name: &FullName, replace_view:
 pub(super) fn lacks_source(objects: &Objects<Rows>, view: &View) -> Result<bool, Fault> {
     for source in &view.sources {
         let exists = match source.table {
-            Some(origin) => objects.table_id(&ObjectKey::TableOrigin(origin))?.is_some(),
+            Some(id) => objects.table_id(&ObjectKey::TableOrigin(id))?.is_some() || objects.view_by_id(id)?.is_some(),
             None => source.name.is_system() || objects.view(&source.name)?.is_some(),
         };
         if !exists {
@@ -97,7 +97,12 @@ fn check_materialized(objects: &Objects<Rows>, name: &FullName) -> Result<(), Fa
 }
 
 /// Every view must have what it reads. The writer has checked this on its snapshot, so only a race makes it fail.
-pub(super) fn check_views(rows: &Rows, draft: &Overlay, dropped_views: &BTreeSet<FullName>) -> Result<(), Fault> {
+pub(super) fn check_views(
+    rows: &Rows,
+    draft: &Overlay,
+    dropped_views: &BTreeSet<FullName>,
+    version: ClusterVersion,
+) -> Result<(), Fault> {
     let objects = draft.over(rows, NEWEST);
     for (key, _) in draft.changes() {
         if let ObjectKey::TableName(name) | ObjectKey::View(name) = key {
@@ -113,6 +118,20 @@ pub(super) fn check_views(rows: &Rows, draft: &Overlay, dropped_views: &BTreeSet
         }
         Ok(())
     };
+    if version >= ClusterVersion::V7 {
+        let (unchanged, mut gone) = (Overlay::default(), BTreeSet::new());
+        for name in dropped_views {
+            gone.extend(unchanged.over(rows, NEWEST).view(name)?.map(|view| view.reference()));
+        }
+        gone.extend(draft.changes().filter_map(|change| match change {
+            (ObjectKey::TableOrigin(origin), None) => Some(Reference::Id(*origin)),
+            _ => None,
+        }));
+        return objects
+            .referring(&gone)?
+            .iter()
+            .try_for_each(|name| objects.view(name)?.map_or(Ok(()), |it| check(&it)));
+    }
     if !dropped_views.is_empty() || draft.changes().any(|change| matches!(change, (ObjectKey::TableOrigin(_), None))) {
         return objects.all(Kind::View).try_for_each(|found| found?.1.into_view().map_or(Ok(()), |view| check(&view)));
     }

@@ -56,7 +56,7 @@ impl State {
             if check.stage.iter().chain(&check.owner).any(|other| !self.ledger.intents.open.contains(other)) {
                 return Err(conflict("the transaction was given up because its coordinator fell silent").into());
             }
-            definitions::check_views(rows, &check.draft.objects, &check.dropped_views)?;
+            definitions::check_views(rows, &check.draft.objects, &check.dropped_views, self.cluster_version())?;
             if self.cluster_version() >= model::ClusterVersion::V4 {
                 super::dependencies::check(rows, &check.draft.objects, check.stage.is_some())?;
             }

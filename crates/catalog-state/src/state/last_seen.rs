@@ -13,12 +13,19 @@ use crate::Change;
 
 /// If one commit changes an object's rights and drops it, no version has the last rights. A mark then says so.
 pub(super) fn before(change: &Change, rows: &impl ReadRows, draft: &mut Overlay) -> io::Result<()> {
+    let view_id = match change {
+        Change::DropView(name) => draft.over(rows, NEWEST).view(name)?.and_then(|view| view.id),
+        _ => None,
+    };
     let rights_in = |overlay: &Overlay| {
         let objects = overlay.over(rows, NEWEST);
         io::Result::Ok(match change {
             Change::DropTable(id) => objects
                 .table(*id)?
                 .map(|it| (ObjectKey::TableOrigin(it.origin), it.properties.acl(), it.properties.row_security.clone())),
+            Change::DropView(_) if let Some(id) = view_id => {
+                objects.view_by_id(id)?.map(|it| (ObjectKey::ViewId(id), it.properties.acl(), None))
+            }
             Change::DropView(name) => {
                 objects.view(name)?.map(|it| (ObjectKey::View(name.clone()), it.properties.acl(), None))
             }
@@ -50,7 +57,6 @@ pub fn schema_acl(rows: &impl ReadRows, name: &str, since: Version, now: Version
     last.map(|last| Overlay::default().over(rows, last).acl(Some(name))).transpose()
 }
 
-/// A view has no id. It counts as renamed if a commit takes its text from its name, and gives that to another.
 /// What is granted after its text has been replaced does not count for the old text.
 /// It comes with a version in which it had its last name.
 pub fn view(
@@ -66,11 +72,22 @@ pub fn view(
         let key = ObjectKey::View(view.name.clone());
         for (version, _) in entries_between(rows, &key, since, now)? {
             let next = view_at(&view.name, version)?;
-            let keeps_text = next.as_ref().is_some_and(|it| it.sql == view.sql);
-            if !keeps_text && let Some(renamed) = renamed(rows, &view, version)? {
+            let keeps_text = next.as_ref().is_some_and(|it| it.sql == view.sql || view.id.is_none() && it.id.is_some());
+            let (next, renamed, mark) = match view.id {
+                Some(id) => {
+                    let same = Overlay::default().over(rows, version).view_by_id(id)?;
+                    let mark = same.is_none().then_some(ObjectKey::ViewId(id));
+                    (same.clone(), same.filter(|it| it.name != view.name), mark)
+                }
+                None => (next, if keeps_text { None } else { renamed(rows, &view, version)? }, Some(key.clone())),
+            };
+            if let Some(renamed) = renamed {
+                if renamed.sql != view.sql {
+                    before_replacement.get_or_insert(view.properties.acl());
+                }
                 (view, since) = (renamed, version);
                 continue 'names;
-            } else if have_rights_ended(rows, &key, version)? {
+            } else if mark.map_or(Ok(false), |mark| have_rights_ended(rows, &mark, version))? {
                 return Ok(None);
             }
             let Some(next) = next else { break };
@@ -125,6 +142,7 @@ pub fn successor(rows: &impl ReadRows, mut it: Relation, now: Version) -> io::Re
     }
 }
 
+/// A view without an id counts as renamed if a commit takes its text from its name, and gives that to another.
 fn renamed(rows: &impl ReadRows, view: &View, version: Version) -> io::Result<Option<Arc<View>>> {
     let with_text = |name: &FullName, version| {
         io::Result::Ok(Overlay::default().over(rows, version).view(name)?.filter(|it| it.sql == view.sql))

@@ -38,6 +38,7 @@ pub mod small_commits;
 pub mod stages;
 mod temporary;
 mod users;
+mod view_ids;
 
 use std::{collections::BTreeSet, fmt, io};
 
@@ -256,6 +257,12 @@ impl State {
                 mentions::build(rows, version, [self.cluster_version(), cluster])?;
             }
             mentions::follow(rows, &mut draft.objects, cluster)?;
+            if cluster >= ClusterVersion::V7 {
+                if self.cluster_version() < ClusterVersion::V7 {
+                    self.give_views_ids(rows, version)?;
+                }
+                view_ids::follow(rows, &mut draft.objects)?;
+            }
         }
         self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;

@@ -13,7 +13,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use model::{CounterId, FullName, PUBLIC, Table, TableId, Version, View, dependencies::Mention};
+use model::{
+    CounterId, FullName, PUBLIC, Table, TableId, Version, View, ViewSource,
+    dependencies::{Mention, Reference},
+};
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
@@ -57,6 +60,10 @@ pub enum ObjectKey {
     PartitionEvents(TableId),
     /// An index: there if the table with this origin may name relations in constants.
     WithConstants(TableId),
+    /// An index: the name of the view with this id.
+    ViewId(TableId),
+    /// An index: there if the view of this name has the reference.
+    Reference(Reference, FullName),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +89,7 @@ pub enum Object {
     PartitionEvents(Vec<(Version, model::partitions::PartitionEvent)>),
     /// In place of a `Count`, after a `setval` that no plain counter stands for.
     Counter(model::Counter),
+    Name(FullName),
 }
 
 /// From this version on, the key has this object, or none.
@@ -114,6 +122,8 @@ pub enum Kind {
     Mention = 48,
     PartitionEvents = 56,
     WithConstants = 57,
+    ViewId = 58,
+    Reference = 59,
 }
 
 impl ObjectKey {
@@ -130,6 +140,10 @@ impl ObjectKey {
             Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
             Self::WithConstants(id) => with_id(Kind::WithConstants, id),
+            Self::ViewId(id) => with_id(Kind::ViewId, id),
+            Self::Reference(reference, view) => {
+                [reference_prefix(reference), with_names(Kind::View, &[&view.schema, &view.name])].concat()
+            }
             Self::DerivingPaused => vec![Kind::DerivingPaused as u8],
             Self::Statistics(id) => with_id(Kind::Statistics, id),
             Self::View(name) => with_names(Kind::View, &[&name.schema, &name.name]),
@@ -174,6 +188,15 @@ fn mention_prefix(mention: &Mention) -> Vec<u8> {
     match mention {
         Mention::Part(name) => with_names(Kind::Mention, &[&name.schema, &name.name]),
         Mention::Other(origin) => [&[Kind::Mention as u8, 0][..], &origin.0.to_be_bytes()].concat(),
+    }
+}
+
+/// No name begins with a zero or a one.
+fn reference_prefix(reference: &Reference) -> Vec<u8> {
+    match reference {
+        Reference::Id(id) => [&[Kind::Reference as u8, 0][..], &id.0.to_be_bytes()].concat(),
+        Reference::Constant => vec![Kind::Reference as u8, 1],
+        Reference::Name(name) => with_names(Kind::Reference, &[&name.schema, &name.name]),
     }
 }
 
@@ -329,6 +352,42 @@ impl<R: ReadRows> Objects<'_, R> {
 
     pub fn view(&self, name: &FullName) -> io::Result<Option<Arc<View>>> {
         Ok(self.get(&ObjectKey::View(name.clone()))?.and_then(Object::into_view))
+    }
+
+    /// The index does not cover the overlay.
+    pub fn view_by_id(&self, id: TableId) -> io::Result<Option<Arc<View>>> {
+        let stored = match self.get(&ObjectKey::ViewId(id))? {
+            Some(Object::Name(name)) => self.view(&name)?.filter(|view| view.id == Some(id)),
+            _ => None,
+        };
+        Ok(stored.or_else(|| self.changed_views().find(|view| view.id == Some(id)).cloned()))
+    }
+
+    /// None if the source is a table, or is gone.
+    pub fn view_read_by(&self, source: &ViewSource) -> io::Result<Option<Arc<View>>> {
+        match source.table {
+            Some(id) if self.table_id(&ObjectKey::TableOrigin(id))?.is_some() => Ok(None),
+            Some(id) => self.view_by_id(id),
+            None => self.view(&source.name),
+        }
+    }
+
+    fn changed_views(&self) -> impl Iterator<Item = &Arc<View>> {
+        let changed = self.overlay.0.range(vec![Kind::View as u8]..vec![Kind::View as u8 + 1]);
+        changed.filter_map(|(_, (_, object))| if let Some(Object::View(view)) = object { Some(view) } else { None })
+    }
+
+    /// The names of the views that may have one of the references: those in the index, and all in the overlay.
+    pub fn referring(&self, references: &BTreeSet<Reference>) -> io::Result<BTreeSet<FullName>> {
+        let mut names = BTreeSet::from_iter(self.changed_views().map(|view| view.name.clone()));
+        for prefix in references.iter().map(reference_prefix) {
+            let mut start = prefix.clone();
+            while let Some((key, _)) = self.next_stored(&prefix, &start)? {
+                start = past(&key);
+                names.extend(if let ObjectKey::Reference(_, name) = key { Some(name) } else { None });
+            }
+        }
+        Ok(names)
     }
 
     pub fn size(&self, id: TableId) -> io::Result<Option<Size>> {

@@ -2,7 +2,7 @@
 
 use model::{
     Properties, Table, TableId, Version, View,
-    dependencies::{Mention, may_name_relations},
+    dependencies::{Mention, Reference, may_name_relations},
 };
 
 use super::{
@@ -135,18 +135,34 @@ fn check_constants(rows: &Rows, texts: &[String], since: Version) -> Result<(), 
             return Err(conflict(&message).into());
         }
     }
-    check_views(rows, since, |view| is_quoted(&view.sql) || !quoting(&view.properties).is_empty())
+    for name in now.referring(&[Reference::Constant].into())? {
+        if now.view(&name)?.is_some_and(|view| is_quoted(&view.sql) || !quoting(&view.properties).is_empty()) {
+            check(rows, &Premise::SameView(name), since)?;
+        }
+    }
+    Ok(())
+}
+
+/// `Premise::SameReaders` from cluster version 7 on, by the index. It also covers the views that read the table's partitions.
+pub(super) fn check_readers(rows: &Rows, origin: TableId, since: Version) -> Result<(), Fault> {
+    let (unchanged, mut partitions) = (Overlay::default(), std::collections::BTreeSet::new());
+    let objects = unchanged.over(rows, NEWEST);
+    let readers = objects.referring(&[Reference::Id(origin)].into())?;
+    for name in &readers {
+        partitions.extend(objects.view(name)?.filter(|view| view.parent().is_some()).map(|view| view.reference()));
+    }
+    let mut all = readers.into_iter().chain(objects.referring(&partitions)?);
+    all.try_for_each(|name| check(rows, &Premise::SameView(name), since))
 }
 
 /// From cluster version 4 on, a view that reads a partition counts as a reader of its parent.
 pub(super) fn check_for_partitions(rows: &Rows, premise: &Premise, since: Version) -> Result<(), Fault> {
     let (&Premise::SameReaders(origin), unchanged) = (premise, Overlay::default()) else { return Ok(()) };
     let objects = unchanged.over(rows, NEWEST);
-    let is_partition = |it: &View| it.properties.partition_bound.is_some() && it.sources[0].table == Some(origin);
     for found in objects.all(Kind::View) {
         let Some(view) = found?.1.into_view() else { continue };
-        for source in view.sources.iter().filter(|source| source.table.is_none()) {
-            if objects.view(&source.name)?.as_deref().is_some_and(is_partition) {
+        for source in &view.sources {
+            if objects.view_read_by(source)?.is_some_and(|read| read.parent() == Some(origin)) {
                 check(rows, &Premise::SameView(view.name.clone()), since)?;
             }
         }

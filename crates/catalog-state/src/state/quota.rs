@@ -50,7 +50,7 @@ impl Usage {
         })
     }
 
-    fn count(&mut self, key: &ObjectKey, object: Option<&Object>, sign: i64) {
+    pub(super) fn count(&mut self, key: &ObjectKey, object: Option<&Object>, sign: i64) {
         // Derived tables are few, and must not take the room of a user's.
         let is_derived = |object: &Object| matches!(object, Object::Table(it) if it.schema == crate::DERIVED_SCHEMA);
         if let Some(object) = object.filter(|object| !is_derived(object)) {

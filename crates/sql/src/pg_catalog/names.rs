@@ -110,7 +110,8 @@ impl Names {
         }
         let mut all_partitions = Vec::new();
         for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
-            let oid = free_oid('v', &format!("{}.{}", view.name.schema, view.name.name));
+            let by_name = || free_oid('v', &format!("{}.{}", view.name.schema, view.name.name));
+            let oid = view.id.map_or_else(by_name, oid_of_origin);
             relations.insert(view.name.clone(), oid);
             owners.insert(oid, Owner::View(view.name.clone()));
             all_partitions

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, iter, sync::Arc};
 
 use catalog::Snapshot;
-use model::{Distribution, FullName, Table, Type, Value, View, interrupt, temporary::is_temporary};
+use model::{Distribution, FullName, RelationKind, Table, Type, Value, View, interrupt, temporary::is_temporary};
 use sql::SystemTable;
 
 use super::facts::{table, text};
@@ -94,38 +94,34 @@ fn sequences_first(snapshot: &Snapshot) -> impl Iterator<Item = Arc<Table>> {
 impl Object {
     /// Its kind, schema and name.
     fn names(&self, snapshot: &Snapshot) -> [Value; 3] {
-        match self {
-            Self::Schema(name) => [text("schema"), text(name), Value::Null],
-            Self::Table(table) if table.properties.labels.is_some() => {
-                [text("type"), text(&table.schema), text(&table.name)]
-            }
-            Self::Table(table) if table.properties.is_sequence => {
-                [text("sequence"), text(&table.schema), text(&table.name)]
-            }
-            Self::Table(table) => [text("table"), text(&table.schema), text(&table.name)],
-            Self::View(name) if snapshot.table(name).is_some() => {
-                [text("materialized view"), text(&name.schema), text(&name.name)]
-            }
-            Self::View(name) => [text("view"), text(&name.schema), text(&name.name)],
-        }
+        let (kind, name) = match self {
+            Self::Schema(name) => return [text("schema"), text(name), Value::Null],
+            Self::Table(table) => match table.kind() {
+                RelationKind::Type => ("type", table.full_name()),
+                RelationKind::Sequence => ("sequence", table.full_name()),
+                _ => ("table", table.full_name()),
+            },
+            Self::View(name) if snapshot.table(name).is_some() => ("materialized view", name.clone()),
+            Self::View(name) => ("view", name.clone()),
+        };
+        [text(kind), text(&name.schema), text(&name.name)]
     }
 }
 
 fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {
     let with_views_read = |view: Arc<View>| {
         interrupt::poll();
-        let views_read = view.sources.iter().filter(|source| source.table.is_none()).map(|source| source.name.clone());
-        (view.name.clone(), Vec::from_iter(views_read))
+        (view.name.clone(), view.reference(), view.references())
     };
     let (mut ordered, mut waiting): (Vec<_>, Vec<_>) = (Vec::new(), snapshot.views().map(with_views_read).collect());
     while !waiting.is_empty() {
-        let names: BTreeSet<_> = waiting.iter().map(|(name, _)| name.clone()).collect();
+        let unmade: BTreeSet<_> = waiting.iter().map(|(_, own, _)| own.clone()).collect();
         let before = ordered.len();
-        ordered.extend(waiting.extract_if(.., |(_, read)| !read.iter().any(|name| names.contains(name))));
+        ordered.extend(waiting.extract_if(.., |(.., read)| read.is_disjoint(&unmade)));
         // Views that read each other cannot be read at all. They are listed, and fail when they are made.
         if ordered.len() == before {
             ordered.append(&mut waiting);
         }
     }
-    ordered.into_iter().map(|(name, _)| name).collect()
+    ordered.into_iter().map(|(name, ..)| name).collect()
 }

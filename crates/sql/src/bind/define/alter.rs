@@ -125,9 +125,9 @@ impl DefinitionBinder<'_, '_> {
             _ if old.properties.partition_bound.is_some() => return Err(only_of_parent(&old.name.name)),
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };
-        // Views find a table again by its id, but another view only by its name.
-        let views = self.schema.views().inspect(|_| model::interrupt::poll());
-        let readers = views.filter(|view| view.reads_view(&old.name)).map(|view| view.name.clone()).collect();
+        let by_name = old.id.is_none().then(|| old.reference());
+        let readers =
+            self.schema.views_referring(by_name.into_iter().collect()).map(|view| view.name.clone()).collect();
         Ok(Statement::RenameView { tag, new: Arc::new(View { name, ..View::clone(&old) }), old, readers })
     }
 

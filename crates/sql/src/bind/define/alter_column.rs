@@ -1,11 +1,9 @@
 //! What ALTER TABLE can do to one column.
 
-use std::sync::Arc;
-
 use expression::Coercion;
 use model::{
     CheckConstraint, Distribution, Error, FullName, Generated, KeyKind, Result, Sequence, SqlState, Table, TableColumn,
-    Type, UniqueKey, View,
+    Type, UniqueKey, dependencies::Reference,
 };
 use sqlparser::ast;
 
@@ -150,10 +148,10 @@ impl DefinitionBinder<'_, '_> {
     }
 
     pub fn views_using(&self, table: &Table, position: usize) -> Result<Vec<FullName>> {
-        let reads_table = |view: &Arc<View>| view.sources.iter().any(|source| source.table == Some(table.origin));
         let mut names = Vec::new();
         self.check_partitions_can_follow(table, position)?;
-        for view in self.schema.views().filter(reads_table).filter(|it| it.properties.partition_bound.is_none()) {
+        let readers = self.schema.views_referring([Reference::Id(table.origin)].into());
+        for view in readers.filter(|view| view.parent().is_none()) {
             names.extend(uses_column(&view, table, position, self.queries).then(|| view.name.clone()));
         }
         Ok(names)

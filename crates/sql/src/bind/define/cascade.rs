@@ -7,8 +7,8 @@ use std::{
 
 use itertools::Itertools;
 use model::{
-    Error, Formula, FullName, Result, SqlState, Table, TableId, View, ViewSource,
-    dependencies::{Dependent, Mention, Needed},
+    Error, Formula, FullName, Result, SqlState, Table, TableId, View,
+    dependencies::{Dependent, Mention, Needed, Reference},
     interrupt,
     policy::RowSecurity,
 };
@@ -110,11 +110,9 @@ impl DefinitionBinder<'_, '_> {
 
     /// A partition that stays keeps the policies that it was attached with, and so needs their types and relations.
     fn check_policies_of_partitions(&self, removal: &Removal, dropped: &[FullName]) -> Result<()> {
-        let views =
-            (removal.takes_a_type || !removal.names.is_empty()).then(|| self.schema.views()).into_iter().flatten();
+        let views = self.views_to_test(removal, removal.takes_a_type, BTreeSet::new());
         let stays = |view: &Arc<View>| !removal.views.contains(&view.name) && !dropped.contains(&view.name);
-        for view in views.inspect(|_| interrupt::poll()).filter(|it| it.properties.row_security.is_some() && stays(it))
-        {
+        for view in views.filter(|it| it.properties.row_security.is_some() && stays(it)) {
             if self.without_dependents(&as_table(&view), removal)?.is_some() {
                 return Err(Error::unsupported("dropping what a partition's own policy needs")
                     .with_hint(format!("Drop that policy of {} first.", view.name)));
@@ -126,33 +124,54 @@ impl DefinitionBinder<'_, '_> {
     /// Adds the views, materialized or not, that need what goes, directly or not. Each comes after something that it reads.
     fn cascade_to_views(&self, removal: &mut Removal, views: &mut Vec<FullName>) -> Result<()> {
         let dropped = || removal.tables.values().filter(|(_, new)| new.is_none()).map(|(old, _)| old);
-        let mut origins: BTreeSet<_> = dropped().filter(|it| it.properties.is_of_table()).map(|it| it.origin).collect();
         let offered = removal.tables.values().map(|(old, _)| Needed::by_views(old));
         let mut lost: BTreeSet<_> = offered.filter(|needed| removal.takes(needed)).collect();
         let mut gone: BTreeSet<_> = dropped().map(|table| table.full_name()).collect();
         gone.extend(removal.views.iter().chain(&*views).cloned());
-        let mut may_be_more = origins.len() + lost.len() + removal.views.len() + removal.readers.len() > 0;
-        may_be_more |= !removal.names.is_empty();
-        while may_be_more {
-            let goes = |it: &ViewSource| it.table.map_or_else(|| gone.contains(&it.name), |it| origins.contains(&it));
+        let mut read = BTreeSet::from_iter(dropped().map(|table| Reference::Id(table.origin)));
+        read.extend(removal.views.iter().filter_map(|name| self.read_as(name)));
+        // A view may also need a column or a key of a table that stays.
+        let mut sought = &read | &removal.tables.keys().copied().map(Reference::Id).collect();
+        while !sought.is_empty() {
             let depends = |view: &Arc<View>| {
-                view.sources.iter().any(goes)
+                view.sources.iter().any(|source| read.contains(&source.reference()))
                     || removal.readers.contains(&view.name)
                     || self.view_needs_any(view, &lost)
-                    || view.properties.partition_bound.is_none()
-                        && !constants::in_view(view).is_disjoint(&removal.names)
+                    || view.parent().is_none() && !constants::in_view(view).is_disjoint(&removal.names)
             };
-            let others = self.schema.views().inspect(|_| interrupt::poll()).filter(|view| !gone.contains(&view.name));
+            let takes_a_type = matches!(lost.first(), Some(Needed::Type(_)));
+            let others = self.views_to_test(removal, takes_a_type, sought).filter(|view| !gone.contains(&view.name));
             let more = others.filter(depends).map(|view| view.name.clone()).collect_vec();
             more.iter().try_for_each(|name| removal.allow(name))?;
-            origins.extend(more.iter().filter_map(|name| self.schema.table(name)).map(|rows| rows.origin));
+            read = more.iter().filter_map(|name| self.read_as(name)).collect();
+            sought = read.clone();
             gone.extend(more.iter().cloned());
             removal.note_names(more.iter().cloned());
             lost.clear();
-            may_be_more = !more.is_empty();
             views.extend(more);
         }
         Ok(())
+    }
+
+    /// Those that have one of the references, or may name what goes. No index knows the types that texts name.
+    fn views_to_test(
+        &self,
+        removal: &Removal,
+        takes_a_type: bool,
+        mut references: BTreeSet<Reference>,
+    ) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        references.extend((!removal.names.is_empty()).then_some(Reference::Constant));
+        match takes_a_type {
+            true => Box::new(self.schema.views().inspect(|_| interrupt::poll())),
+            false => self.schema.views_referring(references),
+        }
+    }
+
+    /// What the readers of a view refer to. For a materialized one, that is its table.
+    fn read_as(&self, name: &FullName) -> Option<Reference> {
+        interrupt::poll();
+        let rows = self.schema.table(name).map(|rows| Reference::Id(rows.origin));
+        rows.or_else(|| Some(self.schema.view(name)?.reference()))
     }
 
     /// None if the table needs nothing that goes.

@@ -45,7 +45,8 @@ impl DefinitionBinder<'_, '_> {
         let (sources, written) =
             (binder.resolver.defined_view.map(|(_, sources)| sources).unwrap_or_default(), Some(self.queries.clock()));
         let (columns, properties) = Default::default();
-        let recipe = Arc::new(View { name: full_name, sql: text.clone(), columns, sources, written, properties });
+        let recipe =
+            Arc::new(View { id: None, name: full_name, sql: text.clone(), columns, sources, written, properties });
         let position = |name: &String| match names.iter().positions(|own| own == name).at_most_one() {
             Ok(Some(position)) => Ok(position),
             Ok(None) => fail(SqlState::UNDEFINED_COLUMN, format!("column \"{name}\" does not exist")),

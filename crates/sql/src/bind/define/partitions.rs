@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use expression::Constraint;
 use itertools::Itertools;
 use model::{
-    Error, Expr, FullName, Properties, Result, SqlState, Table, UniqueKey, View, ViewSource,
+    Error, Expr, FullName, Properties, Result, SqlState, Table, TableId, UniqueKey, View, ViewSource,
     acl::Kind,
+    dependencies::Reference,
     foreign_keys::ForeignKey,
     interrupt,
     logical::{Logical, Source},
@@ -38,6 +39,7 @@ use crate::{
 
 /// What a partition's view does not take from the parent.
 struct Outline {
+    id: Option<TableId>,
     name: FullName,
     /// The parent's positions of the columns that come first.
     order: Vec<usize>,
@@ -89,7 +91,7 @@ impl DefinitionBinder<'_, '_> {
         // In PostgreSQL the list says nothing of the order.
         let order = positions(&old, columns, "PARTITION OF")?;
         let order = if self.schema.is_being_restored() { order } else { Vec::new() };
-        let outline = Outline { name, order, properties: Properties { acl, ..Default::default() } };
+        let outline = Outline { id: None, name, order, properties: Properties { acl, ..Default::default() } };
         let (mut alteration, partition) = self.add_bound(old, outline, bound, validates)?;
         alteration.dependents.new_partition = Some(partition.view);
         Ok(vec![Statement::AlterTable(Some(alteration.into()))])
@@ -115,7 +117,8 @@ impl DefinitionBinder<'_, '_> {
             comments,
             ..Default::default()
         };
-        let outline = Outline { name: table.full_name(), order, properties: kept };
+        let id = self.schema.has_view_ids().then_some(table.origin);
+        let outline = Outline { id, name: table.full_name(), order, properties: kept };
         let (alteration, partition) = self.add_bound(old, outline, bound, true)?;
         let mut steps = vec![Statement::AlterTable(Some(alteration.into()))];
         let (view, parent) = (partition.view.clone(), partition.parent.clone());
@@ -128,7 +131,7 @@ impl DefinitionBinder<'_, '_> {
         let cascade = self.replacing(vec![table.clone()], Vec::new(), true)?;
         let is_needed = matches!(cascade, Statement::Drop { dependents, .. } if !dependents.tables.is_empty());
         refuse(&[(is_needed, "attaching a table that another table's definition needs")])?;
-        let readers = self.readers_by_name(&table);
+        let readers = self.readers_of_partition(&table);
         steps.push(match &readers[..] {
             [] => self.replacing(vec![table], Vec::new(), false).map_err(has_dependents)?,
             _ => Statement::Drop {
@@ -144,12 +147,11 @@ impl DefinitionBinder<'_, '_> {
         Ok(steps)
     }
 
-    /// The views that read the table, as they would read a partition of its name. A dump makes them before it attaches.
+    /// The views that read the table, as they would read the partition that it becomes. A dump makes them before it attaches.
     /// None if anything needs what only a table has: a sample, or a key.
-    fn readers_by_name(&self, table: &Table) -> Vec<Arc<View>> {
+    fn readers_of_partition(&self, table: &Table) -> Vec<Arc<View>> {
         let is_read = |source: &ViewSource| source.table == Some(table.origin);
-        let views = self.schema.views().inspect(|_| interrupt::poll());
-        let mut readers = views.filter(|view| view.sources.iter().any(is_read)).collect_vec();
+        let mut readers = self.schema.views_referring([Reference::Id(table.origin)].into()).collect_vec();
         let needs_table = |view: &Arc<View>| {
             view.sql.to_ascii_lowercase().contains("tablesample")
                 || grouped_keys(view, self.schema, &self.queries.environment)
@@ -166,8 +168,10 @@ impl DefinitionBinder<'_, '_> {
                 let source = &mut view.sources[at];
                 source.columns =
                     table.visible().filter_map(|(position, _)| source.columns.get(position).cloned()).collect();
-                source.table = None;
-                view.redirect(at, table.full_name());
+                if !self.schema.has_view_ids() {
+                    source.table = None;
+                    view.redirect(at, table.full_name());
+                }
             }
         }
         readers
@@ -213,8 +217,9 @@ impl DefinitionBinder<'_, '_> {
 
     fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Alteration> {
         self.resolver().need(&old, None);
-        // Only a default partition depends on the others' bounds.
-        let default = scheme_of(&new)?.has_default().then(|| self.resolver().partitions_of(&new)).into_iter().flatten();
+        // The text of a default partition without an id has the others' bounds.
+        let has_text = scheme_of(&new)?.has_default() && !self.schema.has_view_ids();
+        let default = has_text.then(|| self.resolver().partitions_of(&new)).into_iter().flatten();
         let default = default.filter(|it| it.properties.partition_bound.as_deref() == Some(&PartitionBound::Default));
         let dependents = Dependents { partitions: following(default, &new)?, ..Default::default() };
         Ok(Alteration { tag: "", old, new, rows, dependents })
@@ -251,7 +256,15 @@ impl DefinitionBinder<'_, '_> {
             let rows = binder.query(query)?;
             WriteBinder::new(binder).finish_new_rows(&table, rows)
         })?;
-        let drop = self.replacing(Vec::new(), vec![partition.view.name.clone()], false).map_err(has_dependents)?;
+        // Its readers go on by its id. But under row policies, the table could show them rows that the partition hides.
+        let is_policed = table.properties.row_security.is_some();
+        let (views, tables, dependents, schemas) =
+            (vec![partition.view.name.clone()], vec![], Default::default(), vec![]);
+        let drop = match partition.view.id {
+            Some(_) if !is_policed => Statement::Drop { tag: "", views, tables, dependents, schemas },
+            _ => self.replacing(tables, views, false).map_err(has_dependents)?,
+        };
+        table.origin = partition.view.id.unwrap_or_default();
         let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
         // A key that references the parent changes the parent's count.
         let recounted_parent = recounts.iter().find_map(|step| match step {
@@ -327,7 +340,8 @@ impl DefinitionBinder<'_, '_> {
             return fail(SqlState::INVALID_TABLE_DEFINITION, message);
         }
         let partitions = self.resolver().partitions_of(table);
-        let is_read = self.schema.views().any(|view| partitions.iter().any(|it| view.reads_view(&it.name)));
+        let is_read =
+            self.schema.views_referring(partitions.iter().map(|it| it.reference()).collect()).next().is_some();
         let has_comments = partitions.iter().any(|it| it.properties.comments.keys().any(Option::is_some));
         refuse(&[
             (is_read, "dropping or retyping a column while a view reads one of the partitions"),
@@ -362,7 +376,7 @@ fn following(partitions: impl Iterator<Item = Arc<View>>, parent: &Table) -> Res
     let mut changed = Vec::new();
     for old in partitions.inspect(|_| interrupt::poll()) {
         let (name, properties) = (old.name.clone(), old.properties.clone());
-        let mut view = view_of(parent, Outline { name, order: positions_in_parent(&old), properties })?;
+        let mut view = view_of(parent, Outline { id: old.id, name, order: positions_in_parent(&old), properties })?;
         if old.properties.row_security.is_some() {
             follow_columns(&old, Arc::make_mut(&mut view), parent)?;
         }
@@ -371,17 +385,21 @@ fn following(partitions: impl Iterator<Item = Arc<View>>, parent: &Table) -> Res
     Ok(changed)
 }
 
-fn view_of(parent: &Table, Outline { name, order, properties }: Outline) -> Result<Arc<View>> {
+fn view_of(parent: &Table, Outline { id, name, order, properties }: Outline) -> Result<Arc<View>> {
     let order = order.into_iter().chain(0..parent.columns.len()).unique();
     let shown = order.filter(|at| !parent.properties.hidden.contains(at));
     let mut columns = shown.map(|at| parent.columns[at].clone()).collect_vec();
     columns.iter_mut().for_each(|column| column.not_null = false);
-    let sql =
-        partition_query(&columns, &parent.full_name(), &condition(parent, properties.partition_bound.as_deref())?);
+    let sql = match id {
+        Some(_) => String::new(),
+        None => {
+            partition_query(&columns, &parent.full_name(), &condition(parent, properties.partition_bound.as_deref())?)
+        }
+    };
     let known = parent.columns.iter().map(|column| column.name.clone()).collect();
     let source =
         ViewSource { name: parent.full_name(), is_qualified: true, table: Some(parent.origin), columns: known };
-    Ok(Arc::new(View { name, sql, columns, sources: vec![source], written: None, properties }))
+    Ok(Arc::new(View { id, name, sql, columns, sources: vec![source], written: None, properties }))
 }
 
 /// A partition has only what its parent has, so whatever else the table has would be lost. Gives the parent's positions of

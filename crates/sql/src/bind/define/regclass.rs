@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use model::{Error, Formula, FullName, Properties, Result, Table, View, interrupt, temporary::is_temporary};
+use model::{
+    Error, Formula, FullName, Properties, Result, Table, View, dependencies::Reference, temporary::is_temporary,
+};
 
 use super::DefinitionBinder;
 use crate::{
@@ -87,8 +89,9 @@ impl DefinitionBinder<'_, '_> {
 
     /// The steps that give the new names to the constants of the views that keep their own.
     pub fn views_following(&self, renames: &Renames) -> Vec<Statement> {
-        let views = (!renames.is_empty()).then(|| self.schema.views()).into_iter().flatten();
-        let others = views.inspect(|_| interrupt::poll()).filter(|view| !renames.contains_key(&view.name));
+        let views =
+            self.schema.views_referring((!renames.is_empty()).then_some(Reference::Constant).into_iter().collect());
+        let others = views.filter(|view| !renames.contains_key(&view.name));
         others.filter_map(|old| view_following(old, renames)).collect()
     }
 }

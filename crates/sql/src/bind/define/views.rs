@@ -78,21 +78,18 @@ impl DefinitionBinder<'_, '_> {
         if !listed.is_empty() {
             parse(&sql)?;
         }
-        let comments = self
-            .schema
-            .view(&name)
-            .filter(|_| or_replace)
-            .map(|replaced| replaced.properties.comments.clone())
-            .unwrap_or_default();
-        let mut view =
-            View { name, sql, columns, sources, written, properties: Properties { comments, ..Default::default() } };
+        let replaced = self.schema.view(&name).filter(|_| or_replace);
+        let (id, comments) = replaced.map(|old| (old.id, old.properties.comments.clone())).unwrap_or_default();
+        let properties = Properties { comments, ..Default::default() };
+        let mut view = View { id, name, sql, columns, sources, written, properties };
         if self.schema.records_needs() {
             view.properties.needs = &self.types_of_query(&view.columns, query) | &binder.notes.grouped_keys;
         }
-        // In a backup, a name in the text may stand for a view that has been renamed.
+        // In a backup, a name in the text may stand for a view that has been renamed, and has no id here.
         for listed in &definition.sources {
             let is_listed = |it: &ViewSource| it.name == listed.name && it.is_qualified == listed.is_qualified;
             if let Some(at) = view.sources.iter().position(is_listed)
+                && view.sources[at].table.is_none()
                 && let Some((meant, Named::View(_))) = self.resolver().look_up(&listed.meant)
             {
                 view.redirect(at, meant);

@@ -4,7 +4,8 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
 use itertools::Itertools;
 use model::{
-    FullName, Result, Table, TableColumn, View, interrupt,
+    FullName, Result, Table, TableColumn, View,
+    dependencies::Reference,
     partitions::{PartitionBound, PartitionEvent, PartitionUse},
 };
 
@@ -34,10 +35,9 @@ impl Resolver<'_> {
         if self.schema.has_view_ids() { quick_condition(parent, bound) } else { condition(parent, bound) }
     }
 
-    /// The query that a view stands for. That of a default partition follows from all other bounds.
+    /// The query that a view stands for. A partition's follows from its bound, or if it is the default one, from all others.
     pub fn query_of<'v>(&self, view: &'v Arc<View>) -> Result<Cow<'v, str>> {
-        let is_default = view.properties.partition_bound.as_deref() == Some(&PartitionBound::Default);
-        Ok(match is_default.then(|| self.as_partition(view.clone())).flatten() {
+        Ok(match self.as_partition(view.clone()) {
             Some(Partition { parent, bound, .. }) => {
                 let (columns, from) = (&view.columns, &view.sources[0].name);
                 partition_query(columns, from, &self.bound_condition(&parent, Some(&bound))?).into()
@@ -61,10 +61,9 @@ impl Resolver<'_> {
     }
 
     pub fn partitions_of(&self, table: &Table) -> Vec<Arc<View>> {
-        let views = table.properties.partitioned.iter().flat_map(|_| self.schema.views());
-        let belongs =
-            |it: &Arc<View>| it.properties.partition_bound.is_some() && it.sources[0].table == Some(table.origin);
-        views.inspect(|_| interrupt::poll()).filter(belongs).collect()
+        let parent = table.properties.partitioned.as_ref().map(|_| Reference::Id(table.origin));
+        let readers = self.schema.views_referring(parent.into_iter().collect());
+        readers.filter(|view| view.parent() == Some(table.origin)).collect()
     }
 
     pub fn rely_on_name_of(&self, Partition { view, .. }: &Partition) {

@@ -23,6 +23,14 @@ pub enum Named {
 }
 
 impl Named {
+    fn id(&self) -> Option<model::TableId> {
+        match self {
+            Self::Table(table) => Some(table.origin),
+            Self::View(view) => view.id,
+            Self::System(_) | Self::Catalog(_) => None,
+        }
+    }
+
     pub fn columns(&self) -> &[TableColumn] {
         match self {
             Self::Table(table) => &table.columns,
@@ -51,13 +59,18 @@ impl Named {
 
 impl Named {
     pub fn check_kind(&self, name: &Name, kind: RelationKind) -> Result<()> {
-        let own = match self {
-            Self::Table(table) if table.properties.materialized.is_some() => RelationKind::Materialized,
-            Self::Table(table) if table.properties.is_sequence => RelationKind::Sequence,
-            Self::Table(table) if table.properties.labels.is_some() => RelationKind::Type,
-            Self::Table(_) => RelationKind::Table,
-            Self::View(view) if view.properties.partition_bound.is_some() => RelationKind::Table,
-            Self::View(_) | Self::System(_) | Self::Catalog(_) => RelationKind::View,
+        use model::RelationKind as Stored;
+        let stored = match self {
+            Self::Table(table) => table.kind(),
+            Self::View(view) => view.kind(),
+            Self::System(_) | Self::Catalog(_) => Stored::View,
+        };
+        let own = match stored {
+            Stored::Table | Stored::Partitioned | Stored::Partition => RelationKind::Table,
+            Stored::View => RelationKind::View,
+            Stored::Materialized => RelationKind::Materialized,
+            Stored::Sequence => RelationKind::Sequence,
+            Stored::Type => RelationKind::Type,
         };
         if own == kind {
             Ok(())
@@ -139,7 +152,7 @@ impl Resolver<'_> {
         let mut source = ViewSource {
             name: full,
             is_qualified: name.schema.is_some(),
-            table: if let Named::Table(table) = &named { Some(table.origin) } else { None },
+            table: named.id(),
             columns: named.columns().iter().map(|column| column.name.clone()).collect(),
         };
         if let Some(listed) = listed {
@@ -160,8 +173,11 @@ impl Resolver<'_> {
 
     pub fn bound_to(&self, source: &ViewSource) -> Option<Named> {
         match source.table {
-            Some(origin) => {
-                self.schema.table_by_origin(origin).inspect(|it| self.note_enums(&it.columns)).map(Named::Table)
+            Some(id) => {
+                let table = self.schema.table_by_origin(id).map(Named::Table);
+                table
+                    .or_else(|| self.schema.view_by_id(id).map(Named::View))
+                    .inspect(|it| self.note_enums(it.columns()))
             }
             None => self.find(&source.name),
         }
