@@ -53,7 +53,8 @@ pub fn of(
                     view.sources.iter().filter_map(|it| it.table.filter(|_| cluster_version >= ClusterVersion::V2));
                 premises.extend(tables.map(Premise::SameColumns));
                 // An ATTACH keeps the table's id but moves its columns, and must have seen all views that read it.
-                let is_table = |id: &TableId| cluster_version >= ClusterVersion::V7 && snapshot.table_by_origin(*id).is_some();
+                let is_table =
+                    |id: &TableId| cluster_version >= ClusterVersion::V7 && snapshot.table_by_origin(*id).is_some();
                 premises.extend(view.id.filter(is_table).map(Premise::SameReaders));
                 let read = view.sources.iter().filter_map(|it| it.table.filter(|_| view.parent().is_none()));
                 premises.extend(read.filter(is_table).map(Premise::NotDropped));
