@@ -302,12 +302,13 @@ async fn a_view_is_renamed_unless_that_would_break_or_undo_another_definition() 
     ] {
         assert_eq!(client.state(sql).await, state, "{sql}");
     }
-    for meanwhile in ["CREATE OR REPLACE VIEW s.w AS SELECT 2 AS a", "CREATE VIEW reader AS SELECT a FROM s.w"] {
-        client.run("BEGIN; ALTER VIEW s.w RENAME TO x").await;
-        other.run(meanwhile).await;
-        assert_eq!(client.state("COMMIT").await, "40001", "{meanwhile}");
-    }
-    client.run("ALTER VIEW s.w RENAME TO x").await;
+    client.run("BEGIN; ALTER VIEW s.w RENAME TO x").await;
+    other.run("CREATE OR REPLACE VIEW s.w AS SELECT 2 AS a").await;
+    assert_eq!(client.state("COMMIT").await, "40001");
+    client.run("BEGIN; ALTER VIEW s.w RENAME TO x; CREATE VIEW s.w AS SELECT 3 AS a").await;
+    other.run("CREATE VIEW reader AS SELECT a FROM s.w").await;
+    client.run("COMMIT").await;
+    assert_eq!(client.state("DROP VIEW s.x").await, "2BP01");
     assert_eq!(client.row("TABLE reader").await, "2");
 }
 
@@ -322,12 +323,15 @@ async fn a_view_follows_concurrent_renames_of_its_sources() {
     client.run("COMMIT").await;
     assert_eq!(client.row("TABLE reader").await, "12");
 
-    for meanwhile in ["CREATE OR REPLACE VIEW reader AS SELECT x AS n FROM old_a", "ALTER VIEW reader RENAME TO moved"]
-    {
-        client.run("BEGIN; ALTER VIEW old_a RENAME TO older; CREATE VIEW old_a AS SELECT 5 AS x").await;
-        other.run(meanwhile).await;
-        assert_eq!(client.state("COMMIT").await, "40001", "{meanwhile}");
-    }
+    client.run("BEGIN; ALTER VIEW old_a RENAME TO older; CREATE VIEW old_a AS SELECT 5 AS x").await;
+    other.run("CREATE OR REPLACE VIEW reader AS SELECT x AS n FROM old_a").await;
+    client.run("COMMIT").await;
+    assert_eq!(client.row("TABLE reader").await, "1");
+
+    client.run("BEGIN; ALTER VIEW older RENAME TO oldest; CREATE VIEW older AS SELECT 6 AS x").await;
+    other.run("ALTER VIEW reader RENAME TO moved").await;
+    client.run("COMMIT").await;
+    assert_eq!(client.state("DROP VIEW oldest").await, "2BP01");
     assert_eq!(client.row("TABLE moved").await, "1");
 }
 
