@@ -82,6 +82,11 @@ pub trait Schema {
         None
     }
 
+    /// False until all nodes' builds have `Aggregate::BitOr` and its like. Until then a frame's values are gathered.
+    fn has_bitwise_aggregates(&self) -> bool {
+        false
+    }
+
     fn schema_comment(&self, _name: &str) -> Option<String> {
         None
     }
