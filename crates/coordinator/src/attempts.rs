@@ -29,6 +29,7 @@ impl Run {
         } else {
             Vec::new()
         };
+        self.keep_nothing();
         // Only a query is sure to be able to start again without them.
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
@@ -71,6 +72,7 @@ impl Run {
                     self.ticket.give_way();
                 }
                 Err(Setback::Moved(node)) => retries.moved(node),
+                Err(Setback::Failed(_)) if self.gives_up_kept_work() => {}
                 Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
                     // No node has failed, so the ordinary plan may still use a replica group.
                     (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);

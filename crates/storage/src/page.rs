@@ -75,36 +75,40 @@ pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
     }
 }
 
-/// Encodes an array that has no NULLs.
-pub(crate) fn encode(array: &dyn Array) -> (Encoding, Vec<u8>) {
+/// Appends the encoding of an array that has no NULLs.
+pub(crate) fn encode(array: &dyn Array, out: &mut Vec<u8>) -> Encoding {
     match Physical::of(array.data_type()) {
-        Physical::Int16 => encode_integers::<Int16Type, 4>(array, i64::from),
-        Physical::Int32 => encode_integers::<Int32Type, 4>(array, i64::from),
-        Physical::Days => encode_integers::<Date32Type, 4>(array, i64::from),
-        Physical::Int64 => encode_integers::<Int64Type, 8>(array, |v| v),
-        Physical::Timestamp { .. } => encode_integers::<TimestampMicrosecondType, 8>(array, |v| v),
+        Physical::Int16 => return encode_integers::<Int16Type, 4>(array, i64::from, out),
+        Physical::Int32 => return encode_integers::<Int32Type, 4>(array, i64::from, out),
+        Physical::Days => return encode_integers::<Date32Type, 4>(array, i64::from, out),
+        Physical::Int64 => return encode_integers::<Int64Type, 8>(array, |v| v, out),
+        Physical::Timestamp { .. } => return encode_integers::<TimestampMicrosecondType, 8>(array, |v| v, out),
         Physical::Decimal(numeric) if numeric.precision <= INT64_DIGITS => {
-            encode_integers::<Decimal128Type, 8>(array, |v| v as i64)
+            return encode_integers::<Decimal128Type, 8>(array, |v| v as i64, out);
         }
-        Physical::Decimal(_) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes),
-        Physical::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes),
-        Physical::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes),
-        Physical::Interval => encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| {
-            (i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64))
-                .to_be_bytes()
-        }),
-        Physical::Boolean => (Encoding::Plain, bitmap(array.as_boolean().values())),
         Physical::Utf8 | Physical::Bytes | Physical::KeyedBytes => {
             let (offsets, bytes) = strings_of(array).expect("its values vary in length");
-            let lengths: Vec<_> = offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
-            let mut out = pack_deltas(&lengths).expect("two lengths differ by less than 2^31");
-            out.extend_from_slice(&bytes[offsets[0] as usize..offsets[array.len()] as usize]);
-            (Encoding::Lengths, out)
+            let (starts, ends) = (&offsets[..array.len()], &offsets[1..]);
+            let (lengths, _) = vectors::zip_noting(starts, ends, |start, end| (i64::from(end - start), 0));
+            pack_deltas(&lengths, out).expect("two lengths differ by less than 2^31");
+            let bytes = &bytes[offsets[0] as usize..offsets[array.len()] as usize];
+            out.reserve_exact(bytes.len());
+            out.extend_from_slice(bytes);
+            return Encoding::Lengths;
         }
-        Physical::Bytes16 => {
-            (Encoding::Plain, array.as_fixed_size_binary().iter().flatten().flatten().copied().collect())
+        Physical::Decimal(_) => encode_plain::<Decimal128Type, 16>(array, i128::to_be_bytes, out),
+        Physical::Float32 => encode_plain::<Float32Type, 4>(array, f32::to_le_bytes, out),
+        Physical::Float64 => encode_plain::<Float64Type, 8>(array, f64::to_le_bytes, out),
+        Physical::Interval => {
+            let word = |v: IntervalMonthDayNano| {
+                i128::from(v.months) << 96 | i128::from(v.days as u32) << 64 | i128::from(v.nanoseconds as u64)
+            };
+            encode_plain::<IntervalMonthDayNanoType, 16>(array, |v| word(v).to_be_bytes(), out)
         }
+        Physical::Boolean => out.extend(bitmap(array.as_boolean().values())),
+        Physical::Bytes16 => array.as_fixed_size_binary().iter().flatten().for_each(|it| out.extend_from_slice(it)),
     }
+    Encoding::Plain
 }
 
 pub(crate) fn bitmap(bits: &BooleanBuffer) -> Vec<u8> {
@@ -113,21 +117,25 @@ pub(crate) fn bitmap(bits: &BooleanBuffer) -> Vec<u8> {
 
 fn encode_integers<T: ArrowPrimitiveType, const BYTES: usize>(
     array: &dyn Array,
-    widen: impl Fn(T::Native) -> i64,
-) -> (Encoding, Vec<u8>) {
-    let values: Vec<_> = array.as_primitive::<T>().values().iter().map(|&value| widen(value)).collect();
-    match pack_deltas(&values) {
-        // Plain values decode faster, so differences must save something to be worth it.
-        Some(packed) if packed.len() <= values.len() * BYTES * 3 / 4 => (Encoding::Deltas, packed),
-        _ => (Encoding::Plain, values.iter().flat_map(|value| value.to_le_bytes().into_iter().take(BYTES)).collect()),
+    widen: impl Fn(T::Native) -> i64 + Copy,
+    out: &mut Vec<u8>,
+) -> Encoding {
+    let (values, start) = (vectors::map(array.as_primitive::<T>().values(), widen), out.len());
+    // Plain values decode faster, so differences must save something to be worth it.
+    if pack_deltas(&values, out).is_some() && out.len() - start <= values.len() * BYTES * 3 / 4 {
+        return Encoding::Deltas;
     }
+    out.truncate(start);
+    encode_plain::<T, BYTES>(array, |value| *widen(value).to_le_bytes().first_chunk().expect("it has eight"), out);
+    Encoding::Plain
 }
 
 fn encode_plain<T: ArrowPrimitiveType, const BYTES: usize>(
     array: &dyn Array,
     bytes: impl Fn(T::Native) -> [u8; BYTES],
-) -> (Encoding, Vec<u8>) {
-    (Encoding::Plain, array.as_primitive::<T>().values().iter().flat_map(|&value| bytes(value)).collect())
+    out: &mut Vec<u8>,
+) {
+    out.extend_from_slice(vectors::map(array.as_primitive::<T>().values(), bytes).as_flattened());
 }
 
 /// A page's values, checked and uncompressed, and the rows that they belong in.
@@ -142,7 +150,13 @@ pub(crate) struct Encoded<'a> {
 impl Encoded<'_> {
     pub fn decode(mut self) -> Result<ArrayRef> {
         let (int32, int64) = (|bytes| i64::from(i32::from_le_bytes(bytes)), i64::from_le_bytes);
+        // The column may have been widened since, and only the length of a plain page tells.
+        let has_width = |bytes: usize| self.encoding == Encoding::Plain && self.bytes.len() == bytes * self.values();
         Ok(match self.ty.physical() {
+            Physical::Int64 if has_width(4) => self.integers::<Int64Type, 4>(int32, |v| v),
+            Physical::Decimal(numeric) if numeric.precision > INT64_DIGITS && !has_width(16) => {
+                self.integers::<Decimal128Type, 8>(int64, i128::from)
+            }
             Physical::Int16 => self.integers::<Int16Type, 4>(int32, |v| v as i16),
             Physical::Int32 if self.encoding == Encoding::Deltas => self.summed::<Int32Type>(),
             Physical::Days if self.encoding == Encoding::Deltas => self.summed::<Date32Type>(),
@@ -242,14 +256,17 @@ fn array<T: ArrowPrimitiveType>(ty: Type, values: Vec<T::Native>, nulls: Option<
 }
 
 /// The integers, dates, timestamps or short decimals that lie these offsets above `base`.
-pub(crate) fn widen(ty: Type, base: i64, offsets: &[u32], nulls: Option<NullBuffer>) -> ArrayRef {
-    let narrow = move |offset: u32| (base as u32).wrapping_add(offset) as i32;
-    let wide = || vectors::map(offsets, move |offset| base + i64::from(offset));
+pub(crate) fn widen<W: Copy + Into<u32>>(ty: Type, base: i64, offsets: &[W], nulls: Option<NullBuffer>) -> ArrayRef {
+    let narrow = move |offset: W| (base as u32).wrapping_add(offset.into()) as i32;
+    let wide = || vectors::map(offsets, move |offset| base + i64::from(offset.into()));
     match ty.physical() {
         Physical::Int16 => array::<Int16Type>(ty, vectors::map(offsets, move |offset| narrow(offset) as i16), nulls),
         Physical::Int32 => array::<Int32Type>(ty, vectors::map(offsets, narrow), nulls),
         Physical::Days => array::<Date32Type>(ty, vectors::map(offsets, narrow), nulls),
         Physical::Int64 => array::<Int64Type>(ty, wide(), nulls),
+        Physical::Decimal(numeric) if numeric.precision > INT64_DIGITS => {
+            array::<Decimal128Type>(ty, vectors::map(&wide(), i128::from), nulls)
+        }
         Physical::Decimal(_) => array::<Decimal64Type>(ty, wide(), nulls),
         _ => array::<TimestampMicrosecondType>(ty, wide(), nulls),
     }

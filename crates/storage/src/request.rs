@@ -1,6 +1,9 @@
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+use std::{
+    ops::RangeInclusive,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use arrow::{array::ArrayRef, buffer::BooleanBuffer, datatypes::SchemaRef};
@@ -10,6 +13,7 @@ use model::{Column, Error, Expr, Result, Type, schema_of};
 use crate::{
     index::Bounds,
     keys::{self, Keys},
+    missing::MissingValues,
     prune::{Holds, Test},
 };
 
@@ -41,6 +45,7 @@ pub struct ScanRequest {
     pub(crate) takes_any_form: bool,
     /// As `within` was given them.
     pub(crate) key_ranges: Option<Vec<(u64, u64)>>,
+    pub(crate) missing: MissingValues,
 }
 
 /// Given the keys of some rows, which may have any form, it marks those that may be of use. A scan is free to deliver others too.
@@ -49,6 +54,8 @@ pub type RuntimeFilter = Arc<dyn Fn(&[ArrayRef]) -> BooleanBuffer + Send + Sync>
 pub(crate) struct Condition {
     pub check: Check,
     pub test: Test,
+    /// If it says just that the number which is stored for its one input lies in this range.
+    pub stored_range: Option<RangeInclusive<i64>>,
     pub inputs: Vec<usize>,
     pub schema: SchemaRef,
     /// It must run once for each row that the conditions before it kept, and for no other value.
@@ -104,9 +111,10 @@ impl ScanRequest {
             let unlisted = || Error::internal("a scan uses a column that it does not list");
             columns.iter().map(|&column| find(column).ok_or_else(unlisted)).collect::<Result<Vec<_>>>()
         };
-        let condition = |check, test, columns: &[Column], guarded| {
+        let condition = |check, test: Test, columns: &[Column], guarded| {
             Result::<_>::Ok(Condition {
                 check,
+                stored_range: test.stored_range(),
                 test,
                 inputs: indexes(columns)?,
                 schema: schema_of(columns.iter().map(|column| column.ty)),
@@ -145,7 +153,13 @@ impl ScanRequest {
             schema: schema_of(delivered.iter().map(|column| column.ty)),
             takes_any_form: false,
             key_ranges: None,
+            missing: MissingValues::default(),
         })
+    }
+
+    /// For a table that may have gained columns with defaults. Without it, a column that a segment lacks is NULL.
+    pub fn with_missing_values(self, table: &model::Table) -> Self {
+        Self { missing: MissingValues::of(table), ..self }
     }
 
     /// Lets the scan deliver dictionaries and narrow decimals as they are stored.
@@ -164,6 +178,7 @@ impl ScanRequest {
             let condition = Condition {
                 check: Check::RuntimeFilter(keys.filter(values), Backoff { is_never: true, ..Backoff::default() }),
                 test: Test::among(position, ty, values),
+                stored_range: None,
                 inputs: vec![column],
                 schema: schema_of([ty]),
                 guarded: false,
