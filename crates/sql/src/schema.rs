@@ -1,15 +1,18 @@
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use expression::Environment;
 use model::{
-    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
+    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View, ViewSource,
     acl::Acl,
-    dependencies::Mention,
+    dependencies::{Mention, Reference},
     files::{FileRequest, FoundFiles},
 };
 
 use crate::{
-    Parameters, Statement, bind, parse,
+    KeptNames, Parameters, Statement, bind, parse,
     rights::{Identity, Newer, Secured},
 };
 
@@ -40,6 +43,20 @@ pub trait Schema {
         self.views().find(|view| view.name == *name)
     }
 
+    fn view_by_id(&self, id: TableId) -> Option<Arc<View>> {
+        self.views().find(|view| view.id == Some(id))
+    }
+
+    /// None if the source is a table, or is gone.
+    fn view_read_by(&self, source: &ViewSource) -> Option<Arc<View>> {
+        source.table.map_or_else(|| self.view(&source.name), |id| self.view_by_id(id))
+    }
+
+    /// The views that have one of the references.
+    fn views_referring(&self, references: BTreeSet<Reference>) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        Box::new(self.views().filter(move |view| !view.references().is_disjoint(&references)))
+    }
+
     /// Among those that need another, it also finds other sessions' temporary tables.
     fn tables_mentioning(&self, mention: Mention) -> Box<dyn Iterator<Item = Arc<Table>> + '_> {
         Box::new(self.tables().filter(move |table| table.mentions().contains(&mention)))
@@ -53,6 +70,16 @@ pub trait Schema {
     /// False until all nodes' builds can store `Properties::needs`. Until then `tables_mentioning` reads all tables.
     fn records_needs(&self) -> bool {
         false
+    }
+
+    /// False until the cluster is at version 7.
+    fn has_view_ids(&self) -> bool {
+        false
+    }
+
+    /// Where `pg_catalog` may keep what it works out from these definitions, and their version. None if they are not all committed.
+    fn kept_names(&self) -> Option<(&KeptNames, Version)> {
+        None
     }
 
     /// False until all nodes' builds can read stored rows with a wider number, or with `Properties::missing_values`.
