@@ -46,7 +46,7 @@ The machine's load was over 200, and both builds were incremental. The changes w
 | `CREATE TABLE AS` of 250,000 such rows, by a text key | 2.96, 2.71, 2.64 | 2.39, 2.55, 3.03 |
 | `INSERT .. SELECT` of four million rows of 13 integers | 1.72, 1.50, 1.67 | 1.43, 1.35, 1.39 |
 
-Larkspur into 100 nodes on four cores took 65 core-seconds before and 53 after, for 2.2 GB. With 4.25 GB cut into more COPYs, and other tests on the same cores, it took 144 before, and 160 and 149 after.
+Larkspur into 100 nodes on four cores took 65, 70 and 79 core-seconds before, and 53, 58 and 66 after, for 2.2 GB in alternate runs. With 4.25 GB cut into more COPYs, and other tests on the same cores, it took 144 before, and 160 and 149 after.
 **The load into 400 nodes has no figure after the changes.** Our one try shared the cores with eight compilers, and failed after 200 s because no majority of the voters answered.
 
 The Night workload at 1 GB on four nodes met its aim before these changes, in one run: its three rebuilds took 0.7, 0.7 and 1.2 times DuckDB's CPU.

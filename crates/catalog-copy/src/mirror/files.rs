@@ -21,12 +21,18 @@ use crate::store::{Store, or_stop};
 /// Listings that an iterator reads at a time.
 const BATCH_LISTINGS: usize = 64;
 
-/// A listing, in the index by segment id.
+/// Where a segment is listed, and until when.
 #[derive(Serialize, Deserialize)]
 struct File {
     shard: ShardId,
-    added: Version,
     removed: Option<Version>,
+}
+
+/// A listing, in the index by segment id.
+#[derive(Serialize, Deserialize)]
+struct IndexedFile {
+    file: File,
+    added: Version,
     /// A commit is compared with all deletions since its snapshot, also those that no snapshot sees any more.
     is_vector: bool,
 }
@@ -34,11 +40,12 @@ struct File {
 /// Adds or replaces a listing.
 pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
     let Segment { table, id, shard, ref holders, .. } = listing.segment;
-    if let Some(old) = rows.read::<File>(&file_key(id, manifest))? {
-        rows.erase(&unheld_key(old.shard, table, id))?;
+    if let Some(old) = rows.read::<IndexedFile>(&file_key(id, manifest))? {
+        rows.erase(&unheld_key(old.file.shard, table, id))?;
     }
     let is_vector = listing.segment.kind == SegmentKind::Deletions;
-    rows.write(&file_key(id, manifest), &File { shard, added: listing.added, removed: listing.removed, is_vector })?;
+    let file = File { shard, removed: listing.removed };
+    rows.write(&file_key(id, manifest), &IndexedFile { file, added: listing.added, is_vector })?;
     match listing.removed {
         Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
         None if holders.iter().any(|holder| holder.node == me) => {}
@@ -109,8 +116,8 @@ impl Mirror {
                 let Some(&replica) = replica.filter(|_| listing.outlives(gc_watermark)) else { return Ok(None) };
                 // After a split, the same file is also listed under the new shard.
                 let prefix = Space::File.key(listing.segment.id.numbers());
-                let files: Vec<(_, File)> = rows.scan(prefix.clone(), &prefix)?.try_collect()?;
-                Ok(files.iter().all(|(_, file)| file.removed.is_some()).then_some((replica, listing.segment)))
+                let files: Vec<(_, IndexedFile)> = rows.scan(prefix.clone(), &prefix)?.try_collect()?;
+                Ok(files.iter().all(|(_, it)| it.file.removed.is_some()).then_some((replica, listing.segment)))
             };
             in_batches(store.clone(), Space::RemovedListing.key([manifest.number()]), read).flatten()
         };
@@ -198,10 +205,10 @@ impl Needed {
     /// After a split, older snapshots list the segment under the shard that was split.
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
         let prefix = Space::File.key(id.numbers());
-        let files = or_stop(self.rows.scan::<File>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
-        let is_seen = |file: &File, removed| {
-            removed > self.gc_watermark && (file.is_vector || self.readable.sees(file.added, removed))
+        let files = or_stop(self.rows.scan::<IndexedFile>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
+        let is_seen = |it: &IndexedFile, removed| {
+            removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed))
         };
-        files.filter(move |file| file.removed.is_none_or(|removed| is_seen(file, removed))).map(|file| file.shard)
+        files.filter(move |it| it.file.removed.is_none_or(|removed| is_seen(it, removed))).map(|it| it.file.shard)
     }
 }
