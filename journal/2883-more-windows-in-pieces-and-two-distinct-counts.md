@@ -12,7 +12,8 @@
 Only a distance of one row is shared. A longer one may reach over several small pieces.
 
 `dense_rank` over 5.1 million rows took 1.29-1.38 core-seconds with the window on one node, and takes 1.11-1.58 on 16. `lag` by a time and an id took 1.5 and takes 2.3, in single runs under different loads.
-**Waits were not measured,** for lack of idle cores. So the aim of eight times on 16 nodes has not been shown for any window or sort.
+**Waits could not be judged,** for lack of idle cores. With about 200 runnable threads on 32 cores, five windows over 8 million rows waited 0.9 to 2.0 s on one node, and 0.8 to 2.3 s on 16.
+So the aim of eight times on 16 nodes has not been shown for any window or sort.
 
 ## The hot key
 
