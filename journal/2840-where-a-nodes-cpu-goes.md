@@ -27,6 +27,19 @@ have 45% of the samples. The allocator has 9%, system calls 8%, and the rest is 
 | A thread remembers the schemas that it has made for other forms, and a whole batch is not sliced | Together under 1% of query 01 before. Not measured apart |
 | A probe by a dictionary looks each entry up once | Not measured |
 
+## All together
+
+Two clusters were asked in turn, query by query, with reuse off and after a round or two to warm up. They shared four cores of a machine whose load was 200 to 300, so these are CPU times and no waits. Both builds were incremental. Every answer that was compared was equal.
+
+| mean CPU ms of a query, in three rounds | 5e4a89fa | after | geometric means |
+|---|---|---|---|
+| Larkspur's weighted mix, 4.2 GB on 24 nodes of 128 MiB | 189, 181, 182 | 185, 169, 165 | 174 to 163 |
+| TPC-H, scale factor 4 on one node of 8 GiB, without 2844 and the arena's huge pages | 352, 347, 469 | 305, 270, 361 | 277 to 195 |
+| TPC-DS, scale factor 1 on one node of 4 GiB, to which nothing was tuned | 114, 95, 108 | 101, 85, 103 | 55 to 49 |
+
+With the same build on both, Larkspur's second cluster took 2 to 6% more than the first. The worst of TPC-DS were queries 84, 80, 51 and 47, at 1.2 to 1.4 times; we did not find out whether that is noise.
+**Small nodes gain under a tenth, which is far from the aim.** 400 nodes were not measured.
+
 ## Worked out, and not built
 
 | idea | why not |

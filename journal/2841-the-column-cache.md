@@ -16,7 +16,7 @@ A comparison with a constant becomes a range of offsets, and is tested on those 
 and is recalled when reservations need the room, before a large step, and before the backstop cancels anything (`memory/src/loans.rs`).
 
 **What stays.** A chunk is cached at its second read, if there is room. Nothing is pushed out for it. But once eight times the cache's size has been turned away, all counts are halved, and chunks that fall to zero go.
-So a cycle of scans that is too large keeps a fixed part of itself, and a new workload takes over after a few of its scans. Upkeep does not use the cache, since it must find damage. 
+So a cycle of scans that is too large keeps a fixed part of itself, and a new workload takes over after a few of its scans. Upkeep does not use the cache, since it must find damage.
 
 A scan still opens each file, so a missing one is noticed. At first an overwritten one was not: the answers were right, but a test that expects a scan to have the file repaired failed.
 So the cache now compares the file's inode and time of change. A pack that gets a new segment or a hole therefore loses its cached columns.

@@ -8,7 +8,7 @@ It now asks jemalloc how many pages are free, and leaves them alone while the pr
 jemalloc counts pages that were never touched, both among the free and among those in use, so the lower of two estimates is taken. Its figures need a new epoch, which costs about 100 µs with a cold cache, so a count stands for a while.
 The pointer to an arena's count of pages, which would have cost nothing, is gone from the version that we link.
 
-**The busiest nodes gain little.** The column cache ([2841](2841-the-column-cache.md)) and their statements take them past the limit. Faults fell only from 5.6% of the samples to 4.6%, and counting took 0.6%.
+Four rounds of the 22 queries on 24 nodes faulted 421,000 times instead of 586,000. **The busiest nodes gain little.** The column cache ([2841](2841-the-column-cache.md)) and their statements take them past the limit. Faults fell only from 5.6% of the samples to 4.6%, and counting took 0.6%.
 
 **Large nodes.** Each worker has an arena, and a table was made in that of whichever worker came to it. So the next table seldom found its pages. Blocks of 1 MiB or more now come from one arena.
 

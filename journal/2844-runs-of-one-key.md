@@ -9,3 +9,5 @@ That holds for a worker's own table, and for a partial aggregation that is out o
 Batches whose groups are found in an array still count row by row. The array is cheaper than passing runs on, and its groups can be merged by ranges ([1723](1723-dense-groups-stay-dense.md)).
 
 An aggregation for each shard would need no merge at all. But one node has four shards, so 32 workers would still share each.
+
+**Result.** Not measured by itself. Query 18 took about 1,500 ms of CPU before and after, in runs that differed in their threads and their load, so **no gain has been shown**.
