@@ -24,6 +24,7 @@ mod ids;
 mod interleave;
 pub mod interrupt;
 pub mod kept;
+mod kinds;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;
@@ -54,6 +55,7 @@ pub use error::{Error, Result, SqlState};
 pub use expr::{Aggregate, AggregateCall, Column, ColumnId, Comparison, Expr, Function, FunctionId, OnError, SortKey};
 pub use ids::{AttemptId, ExchangeId, HeldId, Incarnation, NodeId, QueryId, RunId, ShardId, SplitId, TableId, Version};
 pub use interleave::{Place, interleave};
+pub use kinds::RelationKind;
 pub use lineage::Lineage;
 pub use physical::Physical;
 pub use properties::{

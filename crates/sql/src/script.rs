@@ -303,12 +303,12 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             source.columns = table.visible().filter_map(|(at, _)| source.columns.get(at).cloned()).collect();
         }
     }
-    let create = create_view(&view, |source| match source.table {
-        Some(_) => table_of(source).map(|it| (it.full_name(), it.visible().map(|(_, own)| own.name.clone()).collect())),
-        None => {
-            let names = |view: std::sync::Arc<View>| view.columns.iter().map(|column| column.name.clone()).collect();
-            Some((source.name.clone(), schema.view(&source.name).map_or_else(|| source.columns.clone(), names)))
-        }
+    let create = create_view(&view, |source| match table_of(source) {
+        Some(table) => Some((table.full_name(), table.visible().map(|(_, own)| own.name.clone()).collect())),
+        None => match schema.view_read_by(source) {
+            Some(view) => Some((view.name.clone(), view.columns.iter().map(|column| column.name.clone()).collect())),
+            None => source.table.is_none().then(|| (source.name.clone(), source.columns.clone())),
+        },
     });
     let rows = schema.table(&view.name).and_then(|table| table.properties.materialized);
     let create = if rows == Some(model::Materialized::Rows { is_populated: false }) {
@@ -348,7 +348,12 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
         Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),
         Statement::CreateTable { table, .. } => check_table(table),
-        Statement::AlterTable(Some(alteration)) => check_table(&alteration.new),
+        Statement::AlterTable(Some(alteration)) => {
+            let added = alteration.dependents.new_partition.clone();
+            let added = added.map(|view| Statement::CreateView { view, or_replace: false });
+            added.iter().try_for_each(|step| check_restorable(step, most_bytes))?;
+            check_table(&alteration.new)
+        }
         Statement::Annotate { tables, .. } => tables.iter().try_for_each(|(_, new)| check_table(new)),
         Statement::CommentOnSchema { name, text: Some(text) } => {
             check(vec![comment("SCHEMA", &quote(name), text)], MAX_PIECE_BYTES)

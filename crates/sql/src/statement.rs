@@ -84,7 +84,7 @@ pub enum Statement {
         tag: &'static str,
         old: Arc<View>,
         new: Arc<View>,
-        /// The views that name it.
+        /// The views that read it by name, for lack of an id.
         readers: Vec<FullName>,
     },
     DrainNode {
@@ -171,6 +171,10 @@ pub struct Dependents {
     pub tables: BTreeMap<TableId, (Arc<Table>, Table)>,
     /// The named sequences that take the place of serial columns' own. They have their ids.
     pub released: Vec<Table>,
+    /// The partitions that change with their parent, as they become.
+    pub partitions: Vec<Arc<View>>,
+    /// If there is one, its bound is all that the parent gains.
+    pub new_partition: Option<Arc<View>>,
 }
 
 impl Dependents {

@@ -8,8 +8,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use expression::Constraint;
 use itertools::Itertools;
 use model::{
-    Error, Expr, FullName, Properties, Result, SqlState, Table, UniqueKey, View, ViewSource,
+    Error, Expr, FullName, Properties, Result, SqlState, Table, TableId, UniqueKey, View, ViewSource,
     acl::Kind,
+    dependencies::Reference,
     foreign_keys::ForeignKey,
     interrupt,
     logical::{Logical, Source},
@@ -24,20 +25,21 @@ use super::{
     refuse,
 };
 use crate::{
-    Alteration, OldRows, Statement,
+    Alteration, Dependents, OldRows, Statement,
     bind::{
         describe::grouped_keys,
         query::QueryBinder,
-        resolve::{Partition, condition, positions_in_parent, scheme_of},
+        resolve::{Partition, condition, partition_query, positions_in_parent, scheme_of},
         write::WriteBinder,
     },
     lower::tree,
     parse::{self, Action, Contents, Name, PartitionCommand, Syntax, parse},
-    quote, quote_full_name,
+    quote_full_name,
 };
 
 /// What a partition's view does not take from the parent.
 struct Outline {
+    id: Option<TableId>,
     name: FullName,
     /// The parent's positions of the columns that come first.
     order: Vec<usize>,
@@ -89,10 +91,10 @@ impl DefinitionBinder<'_, '_> {
         // In PostgreSQL the list says nothing of the order.
         let order = positions(&old, columns, "PARTITION OF")?;
         let order = if self.schema.is_being_restored() { order } else { Vec::new() };
-        let outline = Outline { name, order, properties: Properties { acl, ..Default::default() } };
-        let (mut steps, partition) = self.add_bound(old, outline, bound, validates)?;
-        steps.push(Statement::CreateView { view: partition.view, or_replace: false });
-        Ok(steps)
+        let outline = Outline { id: None, name, order, properties: Properties { acl, ..Default::default() } };
+        let (mut alteration, partition) = self.add_bound(old, outline, bound, validates)?;
+        alteration.dependents.new_partition = Some(partition.view);
+        Ok(vec![Statement::AlterTable(Some(alteration.into()))])
     }
 
     /// The table's rows are copied into its new parent.
@@ -115,8 +117,10 @@ impl DefinitionBinder<'_, '_> {
             comments,
             ..Default::default()
         };
-        let outline = Outline { name: table.full_name(), order, properties: kept };
-        let (mut steps, partition) = self.add_bound(old, outline, bound, true)?;
+        let id = self.schema.has_view_ids().then_some(table.origin);
+        let outline = Outline { id, name: table.full_name(), order, properties: kept };
+        let (alteration, partition) = self.add_bound(old, outline, bound, true)?;
+        let mut steps = vec![Statement::AlterTable(Some(alteration.into()))];
         let (view, parent) = (partition.view.clone(), partition.parent.clone());
         let [into, from] = [&parent, &table].map(|it| quote_full_name(&it.full_name()));
         let sql = format!("INSERT INTO {into} OVERRIDING SYSTEM VALUE SELECT * FROM {from}");
@@ -127,7 +131,7 @@ impl DefinitionBinder<'_, '_> {
         let cascade = self.replacing(vec![table.clone()], Vec::new(), true)?;
         let is_needed = matches!(cascade, Statement::Drop { dependents, .. } if !dependents.tables.is_empty());
         refuse(&[(is_needed, "attaching a table that another table's definition needs")])?;
-        let readers = self.readers_by_name(&table);
+        let readers = self.readers_of_partition(&table);
         steps.push(match &readers[..] {
             [] => self.replacing(vec![table], Vec::new(), false).map_err(has_dependents)?,
             _ => Statement::Drop {
@@ -143,12 +147,11 @@ impl DefinitionBinder<'_, '_> {
         Ok(steps)
     }
 
-    /// The views that read the table, as they would read a partition of its name. A dump makes them before it attaches.
+    /// The views that read the table, as they would read the partition that it becomes. A dump makes them before it attaches.
     /// None if anything needs what only a table has: a sample, or a key.
-    fn readers_by_name(&self, table: &Table) -> Vec<Arc<View>> {
+    fn readers_of_partition(&self, table: &Table) -> Vec<Arc<View>> {
         let is_read = |source: &ViewSource| source.table == Some(table.origin);
-        let views = self.schema.views().inspect(|_| interrupt::poll());
-        let mut readers = views.filter(|view| view.sources.iter().any(is_read)).collect_vec();
+        let mut readers = self.schema.views_referring([Reference::Id(table.origin)].into()).collect_vec();
         let needs_table = |view: &Arc<View>| {
             view.sql.to_ascii_lowercase().contains("tablesample")
                 || grouped_keys(view, self.schema, &self.queries.environment)
@@ -165,8 +168,10 @@ impl DefinitionBinder<'_, '_> {
                 let source = &mut view.sources[at];
                 source.columns =
                     table.visible().filter_map(|(position, _)| source.columns.get(position).cloned()).collect();
-                source.table = None;
-                view.redirect(at, table.full_name());
+                if !self.schema.has_view_ids() {
+                    source.table = None;
+                    view.redirect(at, table.full_name());
+                }
             }
         }
         readers
@@ -179,7 +184,7 @@ impl DefinitionBinder<'_, '_> {
         mut outline: Outline,
         written: &PartitionBound,
         validates: bool,
-    ) -> Result<(Vec<Statement>, Partition)> {
+    ) -> Result<(Alteration, Partition)> {
         let (bound, mut new) = (self.new_bound(&old, &outline.name.name, written)?, Table::clone(&old));
         new.properties.partitioned.iter_mut().for_each(|scheme| Arc::make_mut(scheme).bounds.push(bound.clone()));
         if scheme_of(&old)?.has_default() {
@@ -189,8 +194,7 @@ impl DefinitionBinder<'_, '_> {
         new.properties.missing_partitions.remove(&outline.name);
         outline.properties.partition_bound = Some(bound.clone().into());
         let view = view_of(&new, outline)?;
-        let steps = self.repartition(old, new.clone(), rows)?;
-        Ok((steps, Partition { view, parent: new.into(), bound }))
+        Ok((self.repartition(old, new.clone(), rows)?, Partition { view, parent: new.into(), bound }))
     }
 
     fn none_within(&self, table: &Arc<Table>, bound: &PartitionBound) -> Result<OldRows> {
@@ -211,28 +215,20 @@ impl DefinitionBinder<'_, '_> {
         binder.builder.finish(tree::filter(plan, [never[0].into()]), never, Vec::new()).map(OldRows::Validate)
     }
 
-    fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Vec<Statement>> {
+    fn repartition(&self, old: Arc<Table>, new: Table, rows: OldRows) -> Result<Alteration> {
         self.resolver().need(&old, None);
-        let mut steps = self.partitions_following(&new)?;
-        let alteration = Alteration { tag: "", old, new, rows, dependents: Default::default() };
-        steps.insert(0, Statement::AlterTable(Some(Box::new(alteration))));
-        Ok(steps)
+        // The text of a default partition without an id has the others' bounds.
+        let has_text = scheme_of(&new)?.has_default() && !self.schema.has_view_ids();
+        let default = has_text.then(|| self.resolver().partitions_of(&new)).into_iter().flatten();
+        let default = default.filter(|it| it.properties.partition_bound.as_deref() == Some(&PartitionBound::Default));
+        let dependents = Dependents { partitions: following(default, &new)?, ..Default::default() };
+        Ok(Alteration { tag: "", old, new, rows, dependents })
     }
 
-    /// What gives the table's partitions its new columns, and its default partition the rows that no other has.
-    pub fn partitions_following(&self, new: &Table) -> Result<Vec<Statement>> {
-        let mut steps = Vec::new();
-        for old in self.resolver().partitions_of(new) {
-            if scheme_of(new)?.bounds.iter().any(|bound| Some(bound) == old.properties.partition_bound.as_deref()) {
-                let (name, properties) = (old.name.clone(), old.properties.clone());
-                let mut view = view_of(new, Outline { name, order: positions_in_parent(&old), properties })?;
-                if old.properties.row_security.is_some() {
-                    follow_columns(&old, Arc::make_mut(&mut view), new)?;
-                }
-                steps.extend((view != old).then_some(Statement::CreateView { view, or_replace: true }));
-            }
-        }
-        Ok(steps)
+    /// Those of the table's partitions that change with its new name or columns.
+    pub fn partitions_following(&self, old: &Table, new: &Table) -> Result<Vec<Arc<View>>> {
+        let is_due = !new.is_called(&old.full_name()) || new.columns != old.columns;
+        following(is_due.then(|| self.resolver().partitions_of(new)).into_iter().flatten(), new)
     }
 
     fn detach_partition(&mut self, name: &Name, parent: &Table) -> Result<Vec<Statement>> {
@@ -255,12 +251,20 @@ impl DefinitionBinder<'_, '_> {
         table.properties.foreign_keys = partition.foreign_keys();
         self.record_needs(&mut table);
         let recounts = self.recounted(None, &table);
-        let query = self.step(&partition.view.sql, |binder, syntax| {
+        let query = self.step(&self.resolver().query_of(&partition.view)?, |binder, syntax| {
             let Syntax::Query(query) = syntax else { unreachable!("the text is a query") };
             let rows = binder.query(query)?;
             WriteBinder::new(binder).finish_new_rows(&table, rows)
         })?;
-        let drop = self.replacing(Vec::new(), vec![partition.view.name.clone()], false).map_err(has_dependents)?;
+        // Its readers go on by its id. But under row policies, the table could show them rows that the partition hides.
+        let is_policed = table.properties.row_security.is_some();
+        let (views, tables, dependents, schemas) =
+            (vec![partition.view.name.clone()], vec![], Default::default(), vec![]);
+        let drop = match partition.view.id {
+            Some(_) if !is_policed => Statement::Drop { tag: "", views, tables, dependents, schemas },
+            _ => self.replacing(tables, views, false).map_err(has_dependents)?,
+        };
+        table.origin = partition.view.id.unwrap_or_default();
         let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
         // A key that references the parent changes the parent's count.
         let recounted_parent = recounts.iter().find_map(|step| match step {
@@ -292,7 +296,7 @@ impl DefinitionBinder<'_, '_> {
         self.resolver().note_partition_use(&old, PartitionUse::Causes(PartitionEvent::Removed));
         // The commit of a validation fails if others have written meanwhile. Their rows might be in no partition.
         let rows = self.none_within(&old, &partitions[0].bound)?;
-        steps.extend(self.repartition(old, new, rows)?);
+        steps.push(Statement::AlterTable(Some(self.repartition(old, new, rows)?.into())));
         Ok(steps)
     }
 
@@ -336,7 +340,8 @@ impl DefinitionBinder<'_, '_> {
             return fail(SqlState::INVALID_TABLE_DEFINITION, message);
         }
         let partitions = self.resolver().partitions_of(table);
-        let is_read = self.schema.views().any(|view| partitions.iter().any(|it| view.reads_view(&it.name)));
+        let is_read =
+            self.schema.views_referring(partitions.iter().map(|it| it.reference()).collect()).next().is_some();
         let has_comments = partitions.iter().any(|it| it.properties.comments.keys().any(Option::is_some));
         refuse(&[
             (is_read, "dropping or retyping a column while a view reads one of the partitions"),
@@ -366,18 +371,35 @@ impl Partition {
     }
 }
 
-fn view_of(parent: &Table, Outline { name, order, properties }: Outline) -> Result<Arc<View>> {
+/// Those of the partitions that change with their parent, as they become.
+fn following(partitions: impl Iterator<Item = Arc<View>>, parent: &Table) -> Result<Vec<Arc<View>>> {
+    let mut changed = Vec::new();
+    for old in partitions.inspect(|_| interrupt::poll()) {
+        let (name, properties) = (old.name.clone(), old.properties.clone());
+        let mut view = view_of(parent, Outline { id: old.id, name, order: positions_in_parent(&old), properties })?;
+        if old.properties.row_security.is_some() {
+            follow_columns(&old, Arc::make_mut(&mut view), parent)?;
+        }
+        changed.extend((view != old).then_some(view));
+    }
+    Ok(changed)
+}
+
+fn view_of(parent: &Table, Outline { id, name, order, properties }: Outline) -> Result<Arc<View>> {
     let order = order.into_iter().chain(0..parent.columns.len()).unique();
     let shown = order.filter(|at| !parent.properties.hidden.contains(at));
     let mut columns = shown.map(|at| parent.columns[at].clone()).collect_vec();
     columns.iter_mut().for_each(|column| column.not_null = false);
-    let (listed, from) = (columns.iter().map(|it| quote(&it.name)).join(", "), quote_full_name(&parent.full_name()));
-    let sql =
-        format!("SELECT {listed} FROM {from} WHERE {}", condition(parent, properties.partition_bound.as_deref())?);
+    let sql = match id {
+        Some(_) => String::new(),
+        None => {
+            partition_query(&columns, &parent.full_name(), &condition(parent, properties.partition_bound.as_deref())?)
+        }
+    };
     let known = parent.columns.iter().map(|column| column.name.clone()).collect();
     let source =
         ViewSource { name: parent.full_name(), is_qualified: true, table: Some(parent.origin), columns: known };
-    Ok(Arc::new(View { name, sql, columns, sources: vec![source], written: None, properties }))
+    Ok(Arc::new(View { id, name, sql, columns, sources: vec![source], written: None, properties }))
 }
 
 /// A partition has only what its parent has, so whatever else the table has would be lost. Gives the parent's positions of

@@ -1,14 +1,16 @@
 //! The names of declared partitions. Each is a view of the rows of its parent that lie within its bound.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 
+use itertools::Itertools;
 use model::{
-    Table, View, interrupt,
+    FullName, Result, Table, TableColumn, View,
+    dependencies::Reference,
     partitions::{PartitionBound, PartitionEvent, PartitionUse},
 };
 
-use super::{Resolver, relations::Named};
-use crate::parse::Name;
+use super::{Resolver, condition, quick_condition, relations::Named};
+use crate::{parse::Name, quote, quote_full_name};
 
 pub struct Partition {
     pub view: Arc<View>,
@@ -28,6 +30,22 @@ impl Resolver<'_> {
         Some(Partition { view, parent, bound })
     }
 
+    /// The condition of a partition, or without a bound, of any of them, as this cluster best tests it.
+    pub fn bound_condition(&self, parent: &Table, bound: Option<&PartitionBound>) -> Result<String> {
+        if self.schema.has_view_ids() { quick_condition(parent, bound) } else { condition(parent, bound) }
+    }
+
+    /// The query that a view stands for. A partition's follows from its bound, or if it is the default one, from all others.
+    pub fn query_of<'v>(&self, view: &'v Arc<View>) -> Result<Cow<'v, str>> {
+        Ok(match self.as_partition(view.clone()) {
+            Some(Partition { parent, bound, .. }) => {
+                let (columns, from) = (&view.columns, &view.sources[0].name);
+                partition_query(columns, from, &self.bound_condition(&parent, Some(&bound))?).into()
+            }
+            None => view.sql.as_str().into(),
+        })
+    }
+
     pub fn note_partition_use(&self, parent: &Table, it: PartitionUse) {
         self.partition_uses.borrow_mut().push((parent.origin, it));
     }
@@ -43,10 +61,9 @@ impl Resolver<'_> {
     }
 
     pub fn partitions_of(&self, table: &Table) -> Vec<Arc<View>> {
-        let views = table.properties.partitioned.iter().flat_map(|_| self.schema.views());
-        let belongs =
-            |it: &Arc<View>| it.properties.partition_bound.is_some() && it.sources[0].table == Some(table.origin);
-        views.inspect(|_| interrupt::poll()).filter(belongs).collect()
+        let parent = table.properties.partitioned.as_ref().map(|_| Reference::Id(table.origin));
+        let readers = self.schema.views_referring(parent.into_iter().collect());
+        readers.filter(|view| view.parent() == Some(table.origin)).collect()
     }
 
     pub fn rely_on_name_of(&self, Partition { view, .. }: &Partition) {
@@ -58,4 +75,9 @@ impl Resolver<'_> {
 pub fn positions_in_parent(partition: &View) -> Vec<usize> {
     let known = BTreeMap::from_iter(partition.sources[0].columns.iter().zip(0..));
     partition.columns.iter().filter_map(|column| known.get(&column.name).copied()).collect()
+}
+
+pub fn partition_query(columns: &[TableColumn], parent: &FullName, condition: &str) -> String {
+    let listed = columns.iter().map(|column| quote(&column.name)).join(", ");
+    format!("SELECT {listed} FROM {} WHERE {condition}", quote_full_name(parent))
 }
