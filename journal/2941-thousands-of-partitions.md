@@ -19,24 +19,27 @@ The aim is ten times PostgreSQL's time, or 50 ms.
 
 ## Figures
 
-One node, 2,000 daily ranges, in milliseconds. These are waits, on a machine with 100 to 300 runnable threads on 32 cores, and the columns were not measured side by side.
-PostgreSQL had the quietest machine. Short statements are medians of three to nine, and the others single runs.
+One node, 2,000 daily ranges, in milliseconds. These are waits, on a machine with 100 to 400 runnable threads on 32 cores. PostgreSQL and the new build ran three times each, twice of them in turn.
+5e4a89fa ran once, as did the rows for lists and gaps. Within a run, a short statement is the median of three to nine.
 
 | | PostgreSQL 15 | 5e4a89fa | Now |
 |---|---|---|---|
-| `ADD COLUMN` | 110 | 10,554 | 308 |
-| 2,000 partitions, one by one | 7,138 | 82,551 | 22,357 |
+| `ADD COLUMN` | 110 to 341 | 10,554 | 210 to 308 |
+| 2,000 partitions, one by one | 7,138 to 16,614 | 82,551 | 20,146 to 22,357 |
 | The same, of lists | 3,812 | 222,783 | 12,274 |
-| One more, beside a default | 7 | 98 | 17 |
-| Drop one | 1 | 108 | 20 |
-| 100 in one transaction | 62 | 217 | 228 to 817 |
-| 1,000 in one transaction | 1,897 | 68,986 | 9,886 to 25,872 |
+| One more, beside a default | 5 to 12 | 98 | 16 to 18 |
+| Drop one | 1 | 108 | 20 to 23 |
+| 100 in one transaction | 62 to 240 | 217 | 194 to 817 |
+| 1,000 in one transaction | 1,897 to 5,683 | 68,986 | 12,084 to 25,872 |
 | Insert a row, with gaps | 0.2 | 159 | 13 |
 | Count the empty default, with gaps | 0.1 | 278 | 10 |
-| `\d` of the parent | 105 | 71,738 | 894 |
-| `pg_dump -s` | 516 | over 100,000 | 6,746 to 27,096 |
+| `\d` of the parent | 105 to 269 | 71,738 | 674 to 899 |
+| `pg_dump -s` | 419 to 1,064 | over 100,000 | 7,526 to 8,459 |
 
-The lists and the ranges without gaps were never slow to read or write. We had expected the default partition to be, but adjoining ranges were merged already.
+In the two runs in turn, all statements met the aim but the dump, which took 8 and 19 times PostgreSQL's time. One dump under a profiler, before views had ids, took 27 s.
+Before partitions had ids, 100 and 1,000 in one transaction took 228 and 9,886 ms in one run. Each now reserves its id through Raft, but the noise is too large to say what that costs.
+
+Lists and ranges without gaps were never slow to read or write, since adjoining ranges were merged already.
 
 ## What is left
 
