@@ -49,6 +49,8 @@ I had guessed that waves over the driving scan would lose everywhere. Where the 
 
 A COPY from a client was written in rounds of 4 GiB. A round now also ends after two seconds, or a fifth of the time since the last failure, once it has 8 MiB for each shard. So the rounds of a calm COPY grow, and their number only with the logarithm of its length.
 
+The figures with and without faults are in [2821](2821-long-statements-under-faults.md).
+
 ## Open
 
 - Nothing was measured on more than 12 nodes, or on a real network, where the barriers between waves and the second copies cost more. On a wide cluster a frame has a quarter of the rows that a shuffle's has.

@@ -186,6 +186,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2800](2800-one-rule-for-failures.md) One rule for failures
 - [2801](2801-a-stopping-node-hands-work-back.md) A stopping node hands its work back
 - [2820](2820-kept-shuffles-in-waves.md) A long statement keeps its shuffles, and runs in waves
+- [2821](2821-long-statements-under-faults.md) What failures cost a statement that keeps its work
 - [1041](1041-pacing-and-shared-syncs.md) Why a load of 400 nodes stalled: one lock, and syncs without a limit
 
 **Loading files**
