@@ -64,7 +64,7 @@ Queries 05, 07, 10, 11, 13 and 22 fell by a quarter to a third. Nothing was meas
 
 ## What failed
 
-**Naps of the I/O thread** (the branch `stages-naps`). In a wide shuffle each message wakes that thread, and takes the core from a worker. So once a dozen small messages had come in quick succession, it slept between its rounds.
+**Naps of the I/O thread** (the branch `io-thread-naps`). In a wide shuffle each message wakes that thread, and takes the core from a worker. So once a dozen small messages had come in quick succession, it slept between its rounds.
 Naps of 1 and 2 ms changed nothing, since messages came ten times more slowly here than they would on 32 free cores. Naps of 24 ms show what there is to gain.
 
 | the better of two runs | wake-ups of the I/O threads | with naps | CPU ms | with naps |

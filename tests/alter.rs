@@ -344,7 +344,7 @@ async fn a_table_keeps_its_oid_on_every_node_through_every_change() {
     let oid = client.row(query).await;
     for change in [
         "t SET DISTRIBUTED BY (v)",
-        "t ALTER k TYPE bigint",
+        "t ALTER k TYPE bigint USING k",
         "t ADD w int DEFAULT 3",
         "t RENAME TO u",
         "u SET SCHEMA s",

@@ -54,8 +54,9 @@ async fn old_segments_and_inlined_rows_read_anew_through_updates_merges_and_spli
     on_both(&client, &format!("INSERT INTO <T> {}", rows(1, 40_000))).await;
     assert_same(&client, &["SELECT max(noise), max(price), max(rare) WHERE id IN (5, 20001)"]).await;
     early.run("BEGIN; SELECT count(*) FROM t").await;
+    client.run("BEGIN").await;
     let before = stored(&client).await;
-    client.run(&format!("BEGIN; ALTER TABLE t {IN_PLACE}")).await;
+    client.run(&format!("ALTER TABLE t {IN_PLACE}")).await;
     assert_eq!(stored(&client).await, before);
     client.run("ROLLBACK").await;
 

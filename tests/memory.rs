@@ -330,3 +330,29 @@ async fn a_transaction_writes_more_segments_than_its_node_could_list() {
     assert_eq!(client.row(totals).await, "298745|450|0");
     gauge.assert_within(64);
 }
+
+/// Segments of different tables cannot be merged.
+#[tokio::test]
+async fn a_transaction_of_too_many_files_is_refused_and_writes_nothing() {
+    let mut cluster = Cluster::unstarted();
+    cluster.variables.extend([("SHARDLINE_NARROW_ROWS", "0"), ("SHARDLINE_INLINE_LIMIT", "0")]);
+    cluster.launcher(&format!("up --port 0 --nodes 8 {SMALLEST}")).await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    let tables = Vec::from_iter((0..1000).map(|number| format!("t{number}")));
+    for table in &tables {
+        client.run(&format!("CREATE TABLE {table} (i int) DISTRIBUTED BY (i)")).await;
+    }
+    client.run("BEGIN").await;
+    let mut refused = None;
+    for table in &tables {
+        refused = client.simple_query(&format!("INSERT INTO {table} SELECT generate_series(1, 500)")).await.err();
+        if refused.is_some() {
+            break;
+        }
+    }
+    assert_eq!(refused.unwrap().code().unwrap().code(), "53200");
+    client.run("COMMIT").await;
+    assert_eq!(client.row("SELECT sum(rows) FROM shardline.tables").await, "0");
+    assert_eq!(client.row("SELECT count(*) FROM t0").await, "0");
+    gauge.assert_within(64);
+}

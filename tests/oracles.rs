@@ -6,20 +6,20 @@ use crate::harness::{Cluster, shardline};
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn fuzzed_queries_agree_with_postgres() {
-    succeeds("fuzz --seed 1 --queries 6000 --out ../../target/fuzz").await;
+    succeeds("fuzz --seed 1 --queries 9000 --out ../../target/fuzz").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn fuzzed_queries_agree_with_postgres_when_every_operator_spills() {
-    succeeds("fuzz --seed 11 --queries 1000 --nodes 3 --set shardline.query_memory=1kB --out ../../target/fuzz").await;
+    succeeds("fuzz --seed 11 --queries 1500 --nodes 3 --set shardline.query_memory=1kB --out ../../target/fuzz").await;
 }
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn fuzzed_queries_agree_with_postgres_on_narrow_tables() {
     let narrow = [("SHARDLINE_NARROW_ROWS", "300"), ("SHARDLINE_INLINE_LIMIT", "0")];
-    succeeds_with("fuzz --seed 21 --queries 1500 --nodes 4 --out ../../target/fuzz", &narrow).await;
+    succeeds_with("fuzz --seed 21 --queries 2250 --nodes 4 --out ../../target/fuzz", &narrow).await;
 }
 
 #[tokio::test]

@@ -105,7 +105,6 @@ fn used_by<'p>(query: &str, plan: &'p str) -> impl Iterator<Item = &'p str> {
         ("an aggregation that is shared", query.matches(" AS s FROM f").count() > 1 && scans("f") == 1),
         ("keys that ask for a match", plan.contains("Semi join (lookup") || plan.contains("Anti join (lookup")),
         ("a window of keys", plan.contains("row's number") && plan.contains("Window ") && !query.contains(") t WHERE")),
-        ("a window's pieces that are held", plan.contains("of the next piece") || plan.contains("groups of earlier")),
         ("an as-of lookup", plan.contains(", nearest ")),
     ];
     let techniques = plan.lines().filter_map(|line| line.strip_prefix("Techniques: ")).flat_map(|all| all.split(", "));

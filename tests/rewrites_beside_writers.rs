@@ -11,12 +11,13 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 
 use crate::harness::{Client, Cluster, patiently, refusal};
 
-const CHANGES: [&str; 10] = [
+const CHANGES: [&str; 11] = [
     "SET DISTRIBUTED BY (v)",
     "ALTER id TYPE bigint",
     "ADD w int DEFAULT 7",
+    "ALTER id TYPE int USING id",
     "ALTER id TYPE bigint USING id",
-    "ADD s float8 DEFAULT random()",
+    "ADD s int DEFAULT 7 + random()::int * 0",
     "SET DISTRIBUTED RANDOMLY",
     "CLUSTER BY (v)",
     "SET DISTRIBUTED REPLICATED",
@@ -72,8 +73,8 @@ async fn every_row_is_kept(rows: i64) {
         is_done.set(true);
     };
     tokio::join!(join_all([0, 1, 2].map(write)), change);
-    let expected = Vec::from_iter(expected.take().iter().map(|(id, v)| format!("{id}|{v}|7")));
-    assert!(client.rows("SELECT id, v, w FROM t ORDER BY id").await == expected);
+    let expected = Vec::from_iter(expected.take().iter().map(|(id, v)| format!("{id}|{v}|7|7")));
+    assert!(client.rows("SELECT id, v, w, s FROM t ORDER BY id").await == expected);
 }
 
 #[tokio::test]

@@ -76,6 +76,8 @@ async fn a_long_query_leaves_a_stopping_node_and_goes_on() {
         eventually("the query runs", async || watcher.row(has_begun).await == "1").await;
         cluster.signal(3, SIGTERM);
         eventually("the node has stopped", async || log(&cluster, 3).contains(" stopped")).await;
+        let goes_on = &format!("SELECT count(*) {running} AND attempts > 1");
+        eventually("the query goes on", async || watcher.row(goes_on).await == "1").await;
         let id = watcher.row(&format!("SELECT id {running}")).await;
         watcher.run(&format!("CANCEL QUERY {id}")).await;
     };

@@ -31,7 +31,7 @@ async fn a_revoke_outlasts_a_rename_and_a_drop() {
     let (admin, ann) = with_roles(&cluster).await;
     for (read, steps) in [
         ("t", &["REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"][..]),
-        ("t", &["ALTER TABLE t ALTER a TYPE bigint", "REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"]),
+        ("t", &["ALTER TABLE t ALTER a TYPE bigint USING a", "REVOKE ALL ON t FROM ann", "DROP TABLE t CASCADE"]),
         (
             "t",
             &[

@@ -122,7 +122,7 @@ fn reasons_for_a_full_stop(released: &str, present: &str) -> Vec<String> {
         BTreeSet::from_iter(lines.filter(|line| !line.starts_with("the catalog: ")))
     });
     // An encoding that waits for a cluster version may be added. Once it is released, it must stay as any other does.
-    let may_be_added = |line: &str| line.starts_with("function ") || line.starts_with("since cluster version ");
+    let may_be_added = |line: &str| line.starts_with("function ") || line.starts_with("since cluster version 7,");
     let added = new.difference(&old).filter(|line| !may_be_added(line));
     let changed = old.difference(&new).chain(added).map(|line| format!("only one has `{line}`"));
     changed.chain(complaints(released, present, Fields::ByPosition)).collect()
@@ -187,7 +187,7 @@ fn the_wire_has_only_grown_since_each_release_that_may_share_a_cluster_with_this
     for (old, new, can_roll) in [
         ("    Hangup\n", "    Hangup,\n    Wave\n", true),
         ("time zones of", "function new(): FunctionId([0, 0, 0])\ntime zones of", true),
-        ("time zones of", "since cluster version 99, a new encoding: 1 byte\ntime zones of", true),
+        ("time zones of", "since cluster version 7, a new encoding: 1 byte\ntime zones of", true),
         ("the catalog: digest ", "the catalog: digest 0", true),
         ("    Hangup\n", "    Wave,\n    Hangup\n", false),
         ("struct Update {\n", "struct Update {\n    more:u8,\n", false),

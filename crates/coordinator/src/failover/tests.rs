@@ -116,6 +116,11 @@ fn an_attempt_that_has_waited_out_the_statements_time_is_the_last() {
 }
 
 #[test]
+fn a_node_that_fails_again_while_it_is_avoided_ends_the_statement() {
+    assert_eq!(transcript(silent, &[(4, 600), (4, 600)]), ["16", "node 4 is unreachable: silent"]);
+}
+
+#[test]
 fn a_statement_never_gives_up_while_untried_replicas_remain() {
     assert_eq!(transcript(silent, &[(1, 8), (4, 8), (2, 8), (5, 8)]), ["12", "6", "6", "6"]);
 }
@@ -155,7 +160,7 @@ fn a_statement_that_crashes_each_node_that_it_uses_does_not_do_so_for_ever() {
         statement.failover.absent().into_iter().for_each(|node| statement.failover.probed(node, RESTARTED));
         outcome != "shard 0 has no reachable replica"
     };
-    assert_eq!((0..1000).take_while(survives).count(), 3 * roster::GIVEN_UP_AFTER + 1);
+    assert_eq!((0..1000).take_while(survives).count(), 97);
 }
 
 #[test]

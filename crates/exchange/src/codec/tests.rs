@@ -137,15 +137,16 @@ proptest! {
         ty in select(&TYPES[..]),
         frames in vec((0..8_u8, any::<u64>(), select(&[0, 0, 50, 100][..])), 2..5),
         rows in prop_oneof![1..40_usize, 250..600_usize],
-        version in select(&VERSIONS[..]),
     ) {
-        let mut encoder = Encoder::new(version, false);
+        let mut encoders = VERSIONS.map(|version| Encoder::new(version, false));
         for (shape, seed, null_percent) in frames {
             let is_null = |row| remix(row as u64, !seed) % 100 < null_percent;
             let at = |row| if is_null(row) { Value::Null } else { value(ty, number(shape, seed, row)) };
             let batch = batch(&[ty], vec![Value::to_array(ty, &Vec::from_iter((0..rows).map(at)))], rows);
-            let decoded = decode(&encoder.encode(&batch).unwrap(), &schema_of([ty])).unwrap();
-            prop_assert_eq!(sorted_rows(&decoded), sorted_rows(&batch));
+            for encoder in &mut encoders {
+                let decoded = decode(&encoder.encode(&batch).unwrap(), &schema_of([ty])).unwrap();
+                prop_assert_eq!(sorted_rows(&decoded), sorted_rows(&batch));
+            }
         }
     }
 
@@ -174,12 +175,14 @@ proptest! {
     }
 
     #[test]
-    fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8, version in select(&VERSIONS[..])) {
-        let mut frame = Encoder::new(version, true).encode(&batch).unwrap().to_vec();
-        let at = at % frame.len();
-        prop_assert!(decode(&frame[..at], &schema_of(types.iter().copied())).is_err());
-        frame[at] = byte;
-        let _ = decode(&frame, &schema_of(types.iter().copied()));
+    fn a_cut_frame_is_an_error_and_a_garbled_one_never_panics((types, batch) in batches(), at: usize, byte: u8) {
+        for version in VERSIONS {
+            let mut frame = Encoder::new(version, true).encode(&batch).unwrap().to_vec();
+            let at = at % frame.len();
+            prop_assert!(decode(&frame[..at], &schema_of(types.iter().copied())).is_err());
+            frame[at] = byte;
+            let _ = decode(&frame, &schema_of(types.iter().copied()));
+        }
     }
 }
 

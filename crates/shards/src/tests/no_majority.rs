@@ -60,7 +60,7 @@ async fn a_stand_in_whose_copy_moves_is_waited_for_although_the_write_is_late() 
     writer.0.catalog.take_steps(vec![Step::StandIn { shard: segment.shard, node: stand_in.0.me }]).await.unwrap();
     // It reads slowly for longer than the limit, and then all the rest.
     stand_in.0.transport.serve(Service::Shards, |_, mut channel| async move {
-        for _ in 0..LAST_TRY.as_millis() / PAUSE.as_millis() + 8 {
+        for _ in 0..LAST_TRY.as_millis() / PAUSE.as_millis() + 12 {
             let _ = channel.recv().await;
             tokio::time::sleep(PAUSE).await;
         }
