@@ -24,7 +24,7 @@ Where joins do not spill anyway there is no gain to set against that, and this w
 | query | 0.61 | 0.42, 0.92 | 1.04 |
 | `CREATE TABLE AS` | 0.88 | 1.07 | 0.60 |
 | `INSERT` | 1.60 | 1.11 | 1.21 |
-| COPY | not run | 1.03 | 2.00 |
+| COPY | 1.31 | 1.03, 1.19 | 2.00 |
 
 Ratios below one are noise. The COPY's 2.00 is at the limit, and was not explained.
 
