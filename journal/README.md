@@ -435,3 +435,16 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2921](2921-a-hot-shard-is-read-on-its-replicas.md) A hot shard is read on its replicas, by their load
 - [2922](2922-like-statements-run-as-one.md) A pipeline's like statements run as one
 - [2790](2790-where-the-growth-stands.md) Where the work on growth stands
+- [700](700-what-the-fixes-cost.md) What the fixes cost
+- [2354](2354-three-costs-that-stay.md) Three costs of partitions and views that stay
+- [2840](2840-where-a-nodes-cpu-goes.md) Where a node's CPU goes, and why there is no single loop yet
+- [2841](2841-the-column-cache.md) The column cache
+- [2842](2842-fewer-page-faults.md) Fewer page faults
+- [2843](2843-turns-side-by-side.md) The turns of a colocated join run side by side
+- [2844](2844-runs-of-one-key.md) Runs of one key are summed without hashing
+- [2880](2880-texts-and-uuids-travel-as-numbers.md) Texts and UUIDs travel as numbers
+- [2881](2881-sorting-by-ordinals.md) Sorting by ordinals, and numbering partitions
+- [2882](2882-wide-rows-stay-in-place.md) Wide rows stay in place
+- [2883](2883-more-windows-in-pieces-and-two-distinct-counts.md) More windows in pieces, and two distinct counts
+- [2941](2941-thousands-of-partitions.md) Thousands of partitions
+- [2942](2942-ids-for-views.md) Ids for views and partitions
