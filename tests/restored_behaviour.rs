@@ -139,8 +139,7 @@ async fn without_its_source_an_unfilled_materialized_view_is_no_empty_table() {
 
 #[tokio::test]
 async fn a_table_may_still_draw_from_an_older_one_that_was_rewritten() {
-    let setup =
-        "CREATE TABLE older (id serial, n int); CREATE TABLE newer (id int); ALTER TABLE older ALTER n TYPE bigint USING n";
+    let setup = "CREATE TABLE older (id serial, n int); CREATE TABLE newer (id int); ALTER TABLE older ALTER n TYPE bigint USING n";
     both_answer(setup, &[("ALTER TABLE newer ALTER id SET DEFAULT nextval('older_id_seq')", "")]).await;
 }
 
