@@ -17,7 +17,7 @@ use futures::TryStreamExt;
 use memory::{Account, Caller, Reservation, Tasks};
 use model::{
     Assignment, Batches, Column, Error, NodeId, Result, form,
-    plan::{Exceptions, Exchange, Hop, Hot},
+    plan::{Exceptions, Exchange, Hop, Hot, Route},
 };
 use parking_lot::Mutex;
 
@@ -159,6 +159,8 @@ struct Router {
     /// Only the last buffer is left.
     has_ended: AtomicBool,
     keeps_order: bool,
+    /// Whether its rows are dealt out by ranges, so that each must have a receiver.
+    is_by_ranges: bool,
     version: model::ClusterVersion,
 }
 
@@ -203,6 +205,7 @@ impl Router {
             sent: Mutex::default(),
             has_ended: false.into(),
             keeps_order: false,
+            is_by_ranges: matches!(exchange.route, Route::ToRange(_)),
             version: traffic.version(),
         })
     }
@@ -217,7 +220,7 @@ impl Router {
             }
             if stays_here {
                 self.push(batch, codec::encode_in_any_order, 0).await?;
-            } else if let Some(full) = self.add(batch) {
+            } else if let Some(full) = self.add(batch)? {
                 self.flush(&full.sort(self.groups)?, 0..self.groups).await?;
             }
             let_others_run().await;
@@ -226,8 +229,11 @@ impl Router {
     }
 
     /// Returns the buffer if it is full.
-    fn add(&self, batch: RecordBatch) -> Option<Buffer> {
+    fn add(&self, batch: RecordBatch) -> Result<Option<Buffer>> {
         let groups = self.groups_of(&batch);
+        if self.is_by_ranges && groups.contains(&DROPPED) {
+            return Err(Error::internal("a range belongs to a node that does not receive it"));
+        }
         let batch = form::map_columns(&batch, |column| {
             let column = codec::writable(column);
             form::narrowed(&column).map_or(column, |narrow| Arc::new(narrow) as ArrayRef)
@@ -242,7 +248,7 @@ impl Router {
         let fits = total_bytes <= MIN_BUFFER_BYTES
             || total_bytes <= self.buffer_limit_bytes && buffer.reservation.try_grow(bytes);
         buffer.reservation.resize(total_bytes);
-        (!fits).then(|| std::mem::replace(&mut *buffer, Buffer::new(&self.account)))
+        Ok((!fits).then(|| std::mem::replace(&mut *buffer, Buffer::new(&self.account))))
     }
 
     fn groups_of(&self, batch: &RecordBatch) -> Vec<u32> {
