@@ -192,6 +192,9 @@ impl Run {
         let (mut late, started) = (BTreeSet::new(), Instant::now());
         self.take_over(work, &mut attempt).await?;
         loop {
+            // The planner goes on planning for the nodes of the attempt that made it, so this holds for later stages too.
+            let fitted = self.scope.watched(|| work.stage.fit(&work.planner, &attempt.assignment()));
+            fitted.map_err(|error| self.in_vain(error))?;
             self.scope.tracker.stage_starts(memory::interruptible(|| work.planner.outline())?);
             while !work.stage.has_ended() {
                 late.extend(self.run_wave(work, &mut attempt).await?);
@@ -219,9 +222,6 @@ impl Run {
 
     /// Brings what earlier attempts have kept to the nodes of this one.
     async fn take_over(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<()> {
-        let assignment = attempt.assignment();
-        let fitted = self.scope.watched(|| work.stage.fit(&work.planner, &assignment));
-        fitted.map_err(|error| self.in_vain(error))?;
         let snapshot = self.view.snapshot.clone();
         let domain = |node: NodeId| snapshot.member(node).map(|member| member.domain.clone());
         let mended = work.results.mend(attempt, self.totals.attempts, domain).await?;
