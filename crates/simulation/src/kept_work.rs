@@ -140,13 +140,13 @@ fn a_node_dies_at_every_step_and_the_statement_goes_on_from_there() {
 /// Their ranges name nodes, and are planned in a stage that begins after the death.
 #[test]
 fn a_sort_or_a_window_by_ranges_loses_no_range_with_its_node() {
-    let summed = |call| format!("SELECT count(*), sum(id * n) FROM (SELECT id, {call} AS n FROM items) w");
-    let statements = [
-        summed("row_number() OVER (ORDER BY qty, id)"),
-        summed("dense_rank() OVER (ORDER BY id / 3)"),
-        "SELECT id, qty FROM items ORDER BY qty, id".into(),
-    ];
     Runner::new(0..3).expect_no_failure(|seed, root| {
+        let summed = |call| format!("SELECT count(*), sum(id * n) FROM (SELECT id, {call} AS n FROM items) w");
+        let statements = [
+            summed("row_number() OVER (ORDER BY qty, id)"),
+            summed("dense_rank() OVER (ORDER BY id / 3)"),
+            "SELECT id, qty FROM items ORDER BY qty, id".into(),
+        ];
         let mut cluster = Cluster::found(seed, root, 6);
         let scene = Scene { before: "SELECT", statement: statements[seed as usize % 3].clone(), after: "SELECT" };
         kill_at_every_step(&mut cluster, &scene, |moment| vec![2 + moment as usize % 5]);
