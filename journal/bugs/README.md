@@ -658,3 +658,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2802](2802-a-drain-waited-for-a-table-that-could-not-be-refreshed.md) A drain waited for a derived table that could not be refreshed
 - [2803](2803-a-statement-gave-up-on-nodes-that-were-back.md) A statement gave up on nodes that were back
 - [2980](2980-a-range-went-to-a-dead-node.md) A range went to a dead node
+- [2981](2981-batches-took-all-the-room-of-sessions.md) Batches took all the room of sessions

@@ -190,6 +190,11 @@ impl Held {
         Ok(())
     }
 
+    /// For what is kept only to save time. It must not grow further then, so that there is room for what sessions need.
+    pub fn is_in_the_way(&self) -> bool {
+        self.bytes > INCLUDED_BYTES / 2 && self.memory.0.quotas.kept.is_half_taken()
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -218,5 +223,21 @@ mod tests {
         assert!(hold("hog", 0).is_some() && hold("hog", 1).is_none() && hold("ann", 1 << 20).is_some());
         drop(hog);
         assert_eq!(governor.used_bytes(), 0);
+    }
+
+    #[test]
+    fn what_only_saves_time_leaves_room_for_what_is_needed() {
+        let governor = Governor::new(64 << 20, std::env::temp_dir()).unwrap();
+        let quotas = ClientQuotas::new(&governor, RequestLimiter::new(&governor).into(), 1);
+        let grow = |_| {
+            let mut batch = quotas.for_session("sink").nothing();
+            while batch.bytes() < 1 << 20 && !batch.is_in_the_way() {
+                batch.resize(batch.bytes() + 1024, "a batch").unwrap();
+            }
+            batch
+        };
+        let batches = Vec::from_iter((0..100).map(grow));
+        assert_eq!((batches[0].bytes(), batches[99].bytes()), (1 << 20, 17 << 10));
+        assert!(quotas.for_session("sink").hold(7 << 20, "it").is_ok());
     }
 }

@@ -35,6 +35,11 @@ impl Quota {
         self.0.lock().available() == 0
     }
 
+    pub(crate) fn is_half_taken(&self) -> bool {
+        let claims = self.0.lock();
+        claims.available() <= claims.limits.common / 2
+    }
+
     pub fn is_unused(&self) -> bool {
         self.0.lock().held() == 0
     }

@@ -57,6 +57,7 @@ impl Connection {
         deferred.value_bytes += value_bytes;
         deferred.executions.push((parameters, self.wire.output.buffer.len()));
         deferred.is_full = deferred.memory.resize(bytes, "a batch").is_err()
+            || deferred.memory.is_in_the_way()
             || deferred.executions.len() >= MOST_IN_BATCH
             || deferred.value_bytes >= MOST_VALUE_BYTES;
         portal.progress = Progress::Done;
