@@ -1,24 +1,31 @@
 # Where the work on growth stands
 
 The aim is half of DuckDB's CPU or less on data that we have never seen, with long statements that outlive failures. This entry says what has been reached since 2668466f, and what comes next.
-Nearly all figures are from a crowded machine and from models smaller than the target. **No target of speed has been shown at its full size.**
+Most figures are from a crowded machine and from models smaller than the target. **No target of speed has been shown at its full size.**
 
 ## Done, and missed
 
 | Subject | Reached | Missing |
 |---|---|---|
-| Lost rows, wrong answers and leaks | All 15 cases of an independent test hold. Prepared statements, sequences, arrays' bounds, `name` and views' `regclass` constants are as in PostgreSQL | A value that grows past the limit [tells of a hidden row](bugs/2761-padding-raised-an-error-for-a-hidden-row.md). `regclass` in defaults, checks and policies still goes by name |
-| [Raft's log](2600-a-file-for-the-log.md) | 1.4 requests to the disk for a commit, from 12.9. A loss of power at every sync is tested | Eight loads into 400 nodes in a row. The known issue stays until they are recorded in 2600 |
-| [Loads](2664-packs.md) | 3,500 to 8,900 files instead of 95,000, and 13 to 25% less CPU, on 100 nodes | Still about three times DuckDB's CPU, by scaling. The limit of 22,000 segments. Gathering was not built. Segments are not sorted, and no order is recorded |
-| [Narrow tables](2641-small-tables-are-narrow.md) | 3 files instead of 192. A node joins 5,000 small tables in 12.4 s | No join's CPU or bytes were measured with them. A table never becomes narrow again |
-| [Rewrites beside writers](2642-a-rewrite-beside-its-writers.md) | Eight kinds commit beside three busy writers | Large ones under faults. A wider type and a constant default still rewrite |
-| [UPDATE](2705-what-an-update-of-a-wide-row-costs.md) | `UPDATE .. FROM` and `MERGE` take a third to a half less | A plain `UPDATE` is unchanged. Only storing the changed columns can reach a fifth |
-| [Filters](2683-conditions-that-can-fail-run-at-the-scan.md), and [the shapes of tools](2685-the-shapes-that-tools-write.md) | A filter that can fail moves what any other does. Pairs and many distinct counts are cheap | A running `bit_or`. Text keys. A second Night workload, by somebody who does not tune. Large answers over several endpoints |
-| [Ranges](2743-sorts-and-windows-by-ranges.md) | 2.2 to 5.8 times as fast on 16 nodes as on one | The aim is eight. A key with 8% of the rows costs 60% more CPU. The validator's new rules have no test that they refuse anything |
-| [Wide joins](2724-the-price-of-nodes-and-pairs.md) | About a fifth less CPU on 100 nodes, and none in the worst pair of runs | 400 nodes. The single loop, cheaper stages and pairs, and profile-guided optimisation are not begun |
-| [The binder](2704-one-binder-for-each-kind-of-statement.md) | Split | |
+| Lost rows, wrong answers and leaks | 199 of 200 independent cases held at 56c874e5, and the last needs a build that we lacked. [Long values](bugs/2960-a-long-value-told-of-a-hidden-row.md) tell of no hidden row, and `regclass` constants follow renames | What an earlier release's constant without a schema meant was never stored |
+| [Raft's log](2600-a-file-for-the-log.md) | Eight of eight loads into 400 nodes | A load failed while the machine had twelve runnable threads for each core |
+| [Loads](2900-what-a-load-pays-for.md) | A thirtieth of the files. About a sixth less CPU again on 100 nodes, but more in one noisy run. [A transaction merges its own files](2901-a-transaction-merges-its-own-segments.md) | Gathering across COPYs, order after a shuffle, and the merges that double the cost of queries for a minute after a load. The limit is about 45,000 files |
+| Changing a table | [Rewrites](2642-a-rewrite-beside-its-writers.md) commit beside writers. [A wider number and a constant default](2903-a-wider-number-and-a-constant-default.md) rewrite nothing. [A snapshot keeps only what it sees](2902-a-snapshot-keeps-only-what-it-sees.md) | A plain `UPDATE` still writes whole rows, at dozens of times DuckDB's CPU ([2705](2705-what-an-update-of-a-wide-row-costs.md)) |
+| [Text keys](2880-texts-and-uuids-travel-as-numbers.md) and [wide rows](2882-wide-rows-stay-in-place.md) | Night's queries take 0.5 to 0.8 of the CPU of 5e4a89fa, and 78% of its bytes | A third of the bytes. Eight times the speed for ranges on 16 nodes. Large answers over several endpoints |
+| [CPU within a node](2840-where-a-nodes-cpu-goes.md) | The column cache: 30% less on TPC-H, 11% on TPC-DS, 6% on small nodes | The single loop, since streams were only 2.5% of the samples. Late gathering, larger batches, profile-guided optimisation. No wait was measured |
+| [Being many](2861-what-nodes-and-pairs-spend.md) | About a tenth less CPU on 400 nodes | 0.6 of DuckDB's CPU. 69 GB and slow links were not measured |
+| [Long statements](2821-long-statements-under-faults.md) | They keep their work. On 12 nodes, at most 1.6 times the calm time under kills, and 2.0 for one COPY under restarts | One late death cost a write 1.57 times. More than 12 nodes. Long work does not yield to analysts |
+| Failures | One rule of progress, and SIGTERM hands work over | About 30 stalls are left, and the aim is ten |
+| Live traffic | [Hot shards](2921-a-hot-shard-is-read-on-its-replicas.md) are read on their replicas, [bursts wait](2920-an-overload-waits-on-its-own-node.md), and [batched upserts](2922-like-statements-run-as-one.md) reach 12,800 rows a second | 1,000 joins a second on uneven tenants, 1,500 transactions, cheaper joins, and the cause of the growth over time |
+| [Ids](2942-ids-for-views.md) | Views and partitions have ids and kinds. [2,000 partitions](2941-thousands-of-partitions.md) are cheap, but for `pg_dump` | A serial's sequence is still a field of its table. The old model's code stays, for replaying logs and for rolling upgrades |
 
-Long statements under failures, uneven live traffic, ids for relations, clones, the lake and subscriptions are not begun.
+Clones, history, backups of objects, the recovery of the catalog, the lake and subscriptions are not begun.
+The branches `driving-waves`, `io-thread-naps` and `cheap-joins-small-savings` have the rivals that lost.
+
+## The held-out workloads
+
+`benchmarks/held_out` was written without a look at the workloads of `shardline bench`, and none of the speed work above used it.
+By chance, its live workload and the tuned one are both help desks, so they are less independent than we meant them to be.
 
 ## Runs of CI
 
@@ -28,25 +35,27 @@ Long statements under failures, uneven live traffic, ids for relations, clones, 
 | 8ca49ced | crowded | 1,209 | Passed, with the check's clusters in two rounds ([2622](bugs/2622-the-check-starved-its-own-clusters.md)) |
 | 4f127446 | nearly quiet | 825 | Failed: a plan's snapshot, [the wire's codecs](2725-less-pco-on-the-wire.md), a race in a test ([2780](bugs/2780-a-test-outran-a-kept-plan.md)), and [two tests that met new plans](bugs/2781-two-tests-that-met-new-plans.md) |
 | 65b68e66 | nearly quiet | 848 | Passed |
+| 5e4a89fa | quiet | 950, 983, 858 | Passed three times |
+| 65593369 | crowded | 1,429 | Failed: a slow query of the fuzzer met its timeout ([2961](bugs/2961-few-groups-were-added-row-by-row.md)) |
+| cc4286ac | crowded | 881 | Passed |
+| f294188b | half crowded | 985 | Passed, although it [lost rows](bugs/2980-a-range-went-to-a-dead-node.md) |
 
-Three tests still judge elapsed time, and several count attempts on the real clock. A review named three new ones that could fail on a stalled machine: `rewrites_beside_writers` allows five tries,
-`an_emptied_first_node_founds_no_cluster_beside_its_peers` needs a peer's answer within 1.5 s, and `parallel_loads` needs its COPYs to overlap.
+Three tests still judge elapsed time, and several count attempts on the real clock. Two tests of memory each failed once on the crowded machine, outside CI, and nobody has found out why:
+`changes_of_rights_behind_an_open_snapshot_take_no_memory` grew by 6.3 MiB where 5 are allowed, and `a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling` reached 121 MiB where 116 are.
 
 ## The independent test
 
-It found [one lost row](bugs/2760-a-rewrite-hid-later-rows-from-a-truncate.md), in the new rewrites, and the leak above. About 4,000 random statements agreed with PostgreSQL, also through kills and on a half-upgraded cluster.
-The recorded check broke no promise of safety in 75,415 requests under 44 faults, on 8ca49ced and 4f127446. It did not judge times.
-Twice a drain was not done after 270 s. A long snapshot had ended about 35 s earlier each time, and 2668466f needs 39 s after one, but nobody saw those two drains end.
-
-It did not try Flight, dumps, the options of a first node, the loader's rule for headers, hidden plans or the limit on system views. Backups were tried only before narrow tables and packs existed.
+It found that [a sort by ranges lost rows](bugs/2980-a-range-went-to-a-dead-node.md) when a node died under a long statement, and that [batches could take all the room of sessions](bugs/2981-batches-took-all-the-room-of-sessions.md). Both were new, and are mended.
 
 ## What we would do differently
 
-- Compiling was the bottleneck: eight checkouts on 32 cores waited up to 20 minutes for a build. A lower level of optimisation saved only half, and hard links between incremental caches corrupt them.
-- Three large changes first met in one late merge. That run failed five tests, and none of them showed a wrong answer.
+- Compiling is the bottleneck of eight checkouts on 32 cores, and timing anything beside it shows little. Most gains above are known only as CPU time, from few runs.
+- Seven large changes first met in the last quarter of an hour. The one that lost rows needed two of them and a fault, and no test had all three.
+- The compiler's incremental caches broke twice after large merges.
 
 ## Next
 
-1. Close the leak of 54000 as a kind.
-2. Measure 400 nodes and the Night workload against 2668466f, in turn on a quiet machine, before tuning anything more.
-3. Before the next release is saved, give its sample a pack and a narrow table. A pack's header is in no description of a format.
+1. Time long statements, the live workloads and one large node on a quiet machine, and follow the worst gap.
+2. Stop the merges of tiny segments after a parallel load, and store only the changed columns of an `UPDATE`.
+3. Let long work yield between its waves.
+4. Save this release under `compatibility/releases` before the next change of a format.

@@ -13,3 +13,5 @@ Of mixed queries under kills and stops, 30 of 3,354 had been wrong. Now none of 
 **Why the tests missed it.** No scene under faults had a sort or a window by ranges.
 
 **Test.** `kept_work::a_sort_or_a_window_by_ranges_loses_no_range_with_its_node`.
+
+The exchange had dropped those rows without a word. It now fails a shuffle by ranges that has a row for no receiver, so a like mistake would be an error.
