@@ -90,18 +90,28 @@ async fn one_message_may_be_larger_than_the_node() {
 #[tokio::test]
 async fn a_copy_outlives_a_worker_that_dies_under_it() {
     const ROWS: usize = 600_000;
+    const MORE_ROWS: usize = 2000;
     let cluster = Cluster::start(4).await;
     let client = cluster.connect(1).await;
     client.run(TABLE).await;
     let mut sink = Box::pin(client.copy_in::<_, Bytes>(COPY).await.unwrap());
     let text = Bytes::from(lines(ROWS));
-    sink.send(text.slice(..text.len() / 2)).await.unwrap();
+    let half = lines(ROWS / 2).len();
+    sink.send(text.slice(..half)).await.unwrap();
     let partial = cluster.node(4).data.join("shards/partial");
-    eventually("the worker has rows", async || std::fs::read_dir(&partial).unwrap().next().is_some()).await;
+    // While the client is silent, its last rows wait in buffers. So it goes on until the worker has begun a file.
+    let mut rows = ROWS;
+    eventually("the worker has rows", async || {
+        let more = String::from_iter((1..=MORE_ROWS).map(|at| format!("{},1.25,more\n", rows + at)));
+        sink.send(more.into()).await.unwrap();
+        rows += MORE_ROWS;
+        std::fs::read_dir(&partial).unwrap().next().is_some()
+    })
+    .await;
     cluster.kill([4]).await;
-    sink.send(text.slice(text.len() / 2..)).await.unwrap();
-    assert_eq!(patiently(sink.as_mut().finish()).await.unwrap(), ROWS as u64);
-    assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{ROWS}|{ROWS}"));
+    sink.send(text.slice(half..)).await.unwrap();
+    assert_eq!(patiently(sink.as_mut().finish()).await.unwrap(), rows as u64);
+    assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{rows}|{rows}"));
 }
 
 /// A row of awkward values of every type, a row of NULLs, and texts that need escapes or quotes in some format.

@@ -75,8 +75,9 @@ async fn a_sparse_wide_table_is_read_and_compacted() {
 async fn the_compaction_of_a_wide_table_comes_to_rest() {
     let cluster = Cluster::on_files_with(1, REFERENCE).await;
     let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
-    load_wide(&client, 900, 3000, |at| format!("rpad(n::text, {}, '.')", 200 + at * 7 % 400)).await;
-    client.run("DELETE FROM t WHERE id % 3 = 0").await;
+    load_wide(&client, 900, 4000, |at| format!("rpad(n::text, {}, '.')", 200 + at * 7 % 400)).await;
+    // A segment has about eleven rows, from a few runs of ids. It is rewritten only if a fifth of them are deleted.
+    client.run("DELETE FROM t WHERE id % 2 = 0").await;
     until_compaction_rests(&cluster, &client).await;
     assert_eq!(client.row("SELECT count(*), sum(length(c0)) FROM t").await, "2000|400000");
     gauge.assert_within(128);
