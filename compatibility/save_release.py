@@ -25,6 +25,7 @@ STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
 SYSTEM_VIEWS = (
     "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
     "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups",
+    "subscriptions",
 )
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.

@@ -160,6 +160,7 @@ pub enum Change {
     },
     /// The writer has been held for this many milliseconds.
     Waited(u32),
+    Subscription(Box<crate::subscription::SubscriptionChange>),
 }
 
 impl Change {

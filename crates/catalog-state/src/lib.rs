@@ -22,6 +22,7 @@ pub mod samples;
 pub mod segment;
 mod since;
 pub mod state;
+pub mod subscription;
 pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};

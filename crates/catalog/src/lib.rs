@@ -34,6 +34,7 @@ pub use catalog_copy::{
     owner_of,
 };
 pub use catalog_state::state::holds::is_held;
+pub use catalog_state::subscription;
 pub use catalog_state::{
     Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyClaim, KeyDigest, KeyHash, KeyRows,
     LocationAlteration, LocationChange, LogEntry, Logged, Member, MemberState, NewKeys, Overlaps, Page, Premise,

@@ -14,7 +14,8 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, mut write: Wr
     let malformed = || Error::internal("a batch lacks a step");
     let Rounds { proposing_steps, apart, overwrites } = write.rounds.take().ok_or_else(malformed)?;
     let proposing = write.steps.drain(..proposing_steps).collect();
-    let (proposed, _) = writes::run_steps(run, transaction, &write.table, proposing).await?.ok_or_else(malformed)?;
+    let (proposed, _) =
+        writes::run_steps(run, transaction, &write.table, (&mut None, proposing)).await?.ok_or_else(malformed)?;
     let mut positions = Vec::new();
     for rows in rounds(&proposed.try_collect::<Vec<_>>().await?, &apart, overwrites) {
         let mut round = write.clone();

@@ -54,3 +54,4 @@ pub use temporary::TemporarySchema;
 pub use tracker::{KeptWork, Status, Totals, Tracker, Wait};
 pub use transaction::{Mark, Transaction, now_micros};
 pub use view::View;
+pub use writes::{execute_on, input_types};

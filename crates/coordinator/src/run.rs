@@ -82,6 +82,11 @@ impl Run {
         }
     }
 
+    /// For a statement that runs no plan, and may wait for long.
+    pub fn release_ticket(&mut self) {
+        self.ticket.release();
+    }
+
     pub(crate) async fn answer(&mut self, query: Query) -> Result<Batches> {
         self.spool(query).await.map(|spooled| self.read(spooled))
     }

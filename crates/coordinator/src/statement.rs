@@ -207,6 +207,7 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
         | Statement::User(_)
         | Statement::Acl { .. }
         | Statement::Location(_)
+        | Statement::Subscription(_)
         | Statement::Derived(_)
         | Statement::ResourceGroup(_)
         | Statement::Export { .. }

@@ -27,12 +27,29 @@ pub enum StepRows {
 }
 
 pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: Write) -> Result<Outcome> {
+    execute_on(run, transaction, statement, None).await
+}
+
+/// The types of the rows that `execute_on` takes.
+pub fn input_types(statement: &Write) -> Vec<model::Type> {
+    let query = statement.steps.first().map_or(&statement.query, |step| &step.query);
+    let columns = query.shared.iter().chain([&query.root]).find_map(input_of);
+    columns.into_iter().flatten().map(|column| column.ty).collect()
+}
+
+/// `given` is the `Logical::Input` of its first query.
+pub async fn execute_on(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    statement: Write,
+    given: Option<Batches>,
+) -> Result<Outcome> {
     let Write { tag, table, steps, query, keys, returning, rounds: _ } = statement;
     let (columns, places): (Vec<_>, Vec<_>) = returning.into_iter().unzip();
     let computed = steps.last().map_or(&[][..], |step| &step.query.output);
     let output = Vec::from_iter(places.iter().map(|&at| computed[at]));
 
-    let (written, last_step) = write(run, transaction, &table, steps, query).await?;
+    let (written, last_step) = write_given(run, transaction, &table, (given, steps), query).await?;
     let rows = Some(written.rows + written.dropped_rows);
     keys::add_rows(run, transaction, table, written, keys).await?;
     let Some(answer) = last_step.filter(|_| !columns.is_empty()) else { return Ok(Outcome::Done { tag, rows }) };
@@ -49,9 +66,20 @@ pub async fn write(
     transaction: &mut Transaction,
     table: &Arc<Table>,
     steps: Vec<Step>,
+    query: Query,
+) -> Result<(Written, Option<StepRows>)> {
+    write_given(run, transaction, table, (None, steps), query).await
+}
+
+async fn write_given(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    table: &Arc<Table>,
+    (mut given, steps): (Option<Batches>, Vec<Step>),
     mut query: Query,
 ) -> Result<(Written, Option<StepRows>)> {
-    let (mut input, last) = run_steps(run, transaction, table, steps).await?.unzip();
+    let (input, last) = run_steps(run, transaction, table, (&mut given, steps)).await?.unzip();
+    let mut input = input.or(given);
     let explained = std::mem::take(&mut run.explanation);
     if !only_computes_columns(&query.root) {
         input = feed(&mut query, input).await?;
@@ -67,12 +95,12 @@ pub(crate) async fn run_steps(
     run: &mut Run,
     transaction: &mut Transaction,
     table: &Arc<Table>,
-    steps: Vec<Step>,
+    (given, steps): (&mut Option<Batches>, Vec<Step>),
 ) -> Result<Option<(Batches, StepRows)>> {
     let (mut last, mut explained) = (None, Vec::new());
     for Step { query, draws } in steps {
         transaction.note_read(&tables_read(&query));
-        let rows = Box::pin(StepRows::of(run, query, last.map(|(input, _)| input))).await?;
+        let rows = Box::pin(StepRows::of(run, query, last.map(|(input, _)| input).or(given.take()))).await?;
         explained.append(&mut run.explanation);
         let drawer = transaction.counters.drawer(&run.scope.node, table, draws);
         last = Some((rows.numbered(run, drawer).await?, rows));

@@ -46,7 +46,7 @@ pub use options::{LISTING, ReadOptions, WriteOptions};
 pub use reader::{OpenFile, Piece, Rows, Span};
 pub use room::prepare_node;
 pub use scan::scan;
-pub use sealed::seal;
+pub use sealed::{open_password, seal, seal_password};
 pub use sources::{Warn, digest, list};
 pub use store::{File, Format, Location, Place};
 pub use table_formats::is_forbidden;

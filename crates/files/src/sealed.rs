@@ -72,3 +72,23 @@ pub(crate) fn opened(location: &DeclaredLocation) -> Result<StoreSettings> {
 fn endpoint(settings: &BTreeMap<String, String>) -> Aad<&str> {
     Aad::from(settings.get("endpoint").map_or("", String::as_str))
 }
+
+/// Seals a password that may be sent only to `destination`.
+pub fn seal_password(password: &str, destination: &str) -> Result<String> {
+    let key = KEY.get().ok_or_else(|| {
+        Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "a password cannot be stored in a cluster without a secret")
+            .with_hint("It is encrypted under that secret. Start every node with --secret-file.")
+    })?;
+    let (nonce, mut bytes) = (rand::random::<[u8; NONCE_LEN]>(), Vec::from(password));
+    key.seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::from(destination), &mut bytes)
+        .map_err(Error::internal)?;
+    Ok(BASE64_STANDARD.encode([&nonce[..], &bytes].concat()))
+}
+
+/// None if it was sealed under another secret, or for another destination.
+pub fn open_password(sealed: &str, destination: &str) -> Option<String> {
+    let mut bytes = BASE64_STANDARD.decode(sealed).ok()?;
+    let (nonce, bytes) = bytes.split_first_chunk_mut()?;
+    let text = KEY.get()?.open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::from(destination), bytes).ok()?;
+    String::from_utf8(text.into()).ok()
+}

@@ -3,7 +3,7 @@
 use std::{
     env, fs,
     os::unix::{
-        fs::{MetadataExt, chown},
+        fs::{MetadataExt, PermissionsExt, chown},
         process::CommandExt,
     },
     path::{Path, PathBuf},
@@ -16,7 +16,7 @@ use tempfile::TempDir;
 /// PostgreSQL refuses to run as root, who runs it as this user instead.
 const NOBODY: u32 = 65_534;
 
-/// Stopped and deleted when dropped. It listens only on a socket in its own directory.
+/// Stopped and deleted when dropped. At first it listens only on a socket in its own directory.
 pub struct PrivatePostgres {
     programs: PathBuf,
     dir: TempDir,
@@ -46,9 +46,30 @@ impl PrivatePostgres {
                 "--no-sync",
             ],
         )?;
-        let options = format!("-h '' -k {} -c fsync=off -c autovacuum=off -N 500", server.path().display());
-        server.run("pg_ctl", &["start", "--log=log", "-o", &options])?;
+        server.start_again("-h ''")?;
         Ok(server)
+    }
+
+    /// `mode` is pg_ctl's. After `immediate`, the next start recovers as from a crash.
+    pub fn stop(&self, mode: &str) -> Result<()> {
+        self.run("pg_ctl", &["stop", "--mode", mode])
+    }
+
+    /// With these options of `postgres`, which say where else it listens.
+    pub fn start_again(&self, options: &str) -> Result<()> {
+        let options = format!("-k {} -c fsync=off -c autovacuum=off -N 500 {options}", self.path().display());
+        self.run("pg_ctl", &["start", "--log=log", "-o", &options])
+    }
+
+    /// Writes a file of its data directory, which only the server may read.
+    pub fn write_file(&self, name: &str, text: &str) -> Result<()> {
+        let path = self.path().join("data").join(name);
+        fs::write(&path, text)?;
+        fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
+        if self.as_nobody {
+            chown(&path, Some(NOBODY), Some(NOBODY))?;
+        }
+        Ok(())
     }
 
     pub fn dsn(&self) -> String {
@@ -78,6 +99,6 @@ impl PrivatePostgres {
 
 impl Drop for PrivatePostgres {
     fn drop(&mut self) {
-        self.run("pg_ctl", &["stop", "--mode=immediate"]).ok();
+        self.stop("immediate").ok();
     }
 }

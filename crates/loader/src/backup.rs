@@ -45,6 +45,7 @@ impl Backup {
         root.check_unused().await?;
         let (connection, mut outputs, mut made) = (self.address.connect().await?, Vec::new(), Vec::new());
         let saved = async {
+            warn_of_subscriptions(&connection).await;
             let mut manifest = interruptible(self.save(&connection, &root, &mut outputs)).await?;
             manifest.write(&root, &mut made).await.map(|()| manifest)
         };
@@ -183,4 +184,12 @@ async fn without_rows(connection: &Connection, objects: &Objects, has_exact: boo
 fn folder(number: usize, table: &FullName) -> String {
     let plain = |letter: char| if letter.is_ascii_alphanumeric() || letter == '.' { letter } else { '_' };
     format!("{number:04}-{}", table.to_string().chars().map(plain).take(100).collect::<String>())
+}
+
+/// A subscription's slot moves on after the backup, so a restored one could never continue. An older cluster has no such view.
+async fn warn_of_subscriptions(connection: &Connection) {
+    for row in connection.client.query("SELECT name FROM shardline.subscriptions", &[]).await.unwrap_or_default() {
+        let name: String = row.get(0);
+        crate::report(std::io::stderr(), format_args!("warning: subscription {name} is not saved, but its tables are"));
+    }
 }

@@ -130,6 +130,7 @@ impl Server {
         }
         engine.keep_history_in(&history_dir);
         engine.start_deriving(&session_threads);
+        engine.start_following(&session_threads);
         if engine.authenticator().lets_nobody_in() {
             tracing::info!("nobody can log in until `shardline admin` has made the first user");
         }

@@ -16,7 +16,7 @@ const ANSWERS_DESCRIPTORS_DIVISOR: usize = 12;
 /// What all sessions of a node share, and all that its frontends know of it.
 pub struct Engine {
     pub(crate) coordinator: Arc<Coordinator>,
-    pub(crate) system: System,
+    pub(crate) system: Arc<System>,
     client_quotas: ClientQuotas,
     pub(crate) turns: Turns,
     authenticator: Authenticator,
@@ -30,7 +30,7 @@ impl Engine {
         let answers = transport::share_of_descriptors(ANSWERS_DESCRIPTORS_DIVISOR);
         Arc::new(Self {
             authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
-            system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()),
+            system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()).into(),
             client_quotas: ClientQuotas::new(governor, limiter.clone(), answers),
             turns: Turns::new(coordinator.workers),
             limiter,
@@ -41,6 +41,11 @@ impl Engine {
     /// From now on the node takes part in choosing derived tables and in keeping them up.
     pub fn start_deriving(&self, threads: &crate::SessionThreads) {
         derived::start(self.coordinator.clone(), &self.system, &threads.0);
+    }
+
+    /// From now on the node applies the changes of subscriptions whenever it leads the catalog.
+    pub fn start_following(&self, threads: &crate::SessionThreads) {
+        subscriptions::start(self.coordinator.clone(), self.system.clone(), &threads.0);
     }
 
     pub fn authenticator(&self) -> &Authenticator {

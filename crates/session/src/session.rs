@@ -352,6 +352,12 @@ impl Session {
             return Box::pin(self.command(command)).await;
         }
         self.check_not_failed()?;
+        if let Some(command) = parsed.commits_by_itself()
+            && (self.is_in_script || self.batch_writes() || self.transaction_status() != TransactionStatus::Idle)
+        {
+            let message = format!("{command} cannot run inside a transaction block");
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+        }
         if let Some(cursor) = parsed.declares() {
             if !cursor.with_hold && !self.is_in_script && self.transaction_status() == TransactionStatus::Idle {
                 return Err(needs_block("DECLARE CURSOR"));

@@ -149,6 +149,9 @@ impl Request {
                 // Fails here as the commit would.
                 transaction.work.peek(&engine.coordinator).await.map(|_| Outcome::done(tag))
             }
+            Statement::Subscription(command) => {
+                Box::pin(subscriptions::perform(run, &mut transaction.work, command)).await
+            }
             Statement::ResourceGroup(command) => {
                 let (tag, change) = scheduler::change_of_groups(command, &run.view.snapshot)?;
                 change.into_iter().for_each(|change| transaction.work.change(Change::ResourceGroup(Box::new(change))));

@@ -17,11 +17,13 @@ mod statement;
 #[cfg(test)]
 mod tests;
 
+pub use bind::ReplicatedChanges;
 pub use bind::constants;
 pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, partition_condition, signed_number};
 pub use bind::{any_change_within, follow_recipe};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
+pub use parse::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, PreparedAt, controls_transaction, declared_type, defaulted_columns,
     has_begin, identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type,

@@ -123,6 +123,7 @@ pub enum Statement {
         dropped: Option<Box<Statement>>,
     },
     Location(LocationCommand),
+    Subscription(crate::SubscriptionCommand),
     ResourceGroup(crate::GroupCommand),
     /// COPY from files. It is the INSERT of their rows, under another name.
     Load(Box<Statement>),

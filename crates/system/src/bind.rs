@@ -106,6 +106,9 @@ pub async fn bind(
                 "derived" => {
                     heard.savings = peers.gather(&Vec::from_iter(node.catalog.leader()), || Question::Savings).await
                 }
+                "subscriptions" if scope.watched(|| Ok(!view.snapshot.subscription_names().is_empty()))? => {
+                    heard.following = peers.gather(&Vec::from_iter(node.catalog.leader()), || Question::Following).await
+                }
                 "memory" => heard.vitals = peers.gather(&nodes, || Question::Vitals).await,
                 "tables" if skew => heard.skews = skew::measure(peers, view).await,
                 "advice" => heard.advice = advice::advise(caller, viewer, peers, view, &nodes).await?,

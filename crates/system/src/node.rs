@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use transport::{Service, Transport};
 
 use crate::{
-    History, OpenTransactions, Savings, Viewer, Vitals,
+    Following, History, OpenTransactions, Savings, Viewer, Vitals,
     entry::{EntryOfNode, EntryWithKeptWork},
     history::{coordinator_of, not_running},
     listing::{Chooser, Listed, Part, Wanted},
@@ -23,6 +23,8 @@ pub struct System {
     pub transactions: Arc<OpenTransactions>,
     /// The adviser keeps it current, on the catalog's leader.
     pub savings: watch::Sender<Vec<Savings>>,
+    /// Likewise for those who apply the changes of subscriptions.
+    pub following: watch::Sender<Vec<Following>>,
     pub(crate) peers: Peers,
     pub(crate) limiter: Arc<RequestLimiter>,
     pub(crate) kept_names: sql::KeptNames,
@@ -39,12 +41,14 @@ impl System {
         limiter: Arc<RequestLimiter>,
     ) -> Self {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
-        let savings = watch::Sender::default();
-        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor, savings.subscribe());
+        let (savings, following) = (watch::Sender::default(), watch::Sender::default());
+        let of_leader = (savings.subscribe(), following.subscribe());
+        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor, of_leader);
         Self {
             history,
             transactions,
             savings,
+            following,
             peers: Peers(transport),
             limiter,
             kept_names: Default::default(),
@@ -80,12 +84,12 @@ fn serve(
     transactions: Arc<OpenTransactions>,
     catalog: Catalog,
     governor: Arc<Governor>,
-    savings: watch::Receiver<Vec<Savings>>,
+    of_leader: (watch::Receiver<Vec<Savings>>, watch::Receiver<Vec<Following>>),
 ) {
     transport.serve_calls(Service::History, move |_, question| {
         let (history, transactions, catalog, governor) =
             (history.clone(), transactions.clone(), catalog.clone(), governor.clone());
-        let savings = savings.clone();
+        let (savings, following) = of_leader.clone();
         async move {
             match question {
                 Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
@@ -115,6 +119,7 @@ fn serve(
                 }
                 Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
                 Question::Savings => Ok(model::encode(&*savings.borrow())),
+                Question::Following => Ok(model::encode(&*following.borrow())),
                 Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
                 Question::Transactions { limit_bytes } => {
                     Ok(model::encode(&transactions.entries(&catalog, limit_bytes)))

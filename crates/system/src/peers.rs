@@ -56,6 +56,8 @@ pub enum Question {
     History(Request),
     /// It takes the place of `Queries` from cluster version 7 on.
     QueriesWithKeptWork(Request),
+    /// Asked only if there are subscriptions, which need cluster version 8.
+    Following,
 }
 
 /// Asks for a node's `Part` of a list of statements.

@@ -2,6 +2,7 @@ mod derived;
 mod last_seen;
 mod later_replicas;
 mod mentions;
+mod subscriptions;
 mod uncommitted;
 
 use std::{

@@ -131,6 +131,7 @@ impl Snapshot {
                 let changed = self.resource_groups().changed(change, self.users().map(|user| user.id))?;
                 self.changed_groups = Some(changed.into());
             }
+            Change::Subscription(change) => self.change_subscription(change)?,
             Change::Location(change) => {
                 let changed = change.outcome(self.locations(), &Vec::from_iter(self.users().map(|user| user.id)))?;
                 let others = self.locations().iter().filter(|other| other.name != change.name());

@@ -230,6 +230,7 @@ impl<'base> Commit<'base> {
                 }
             }
             Change::ResourceGroup(change) => self.draft.change_groups(self.base, &change)?,
+            Change::Subscription(change) => super::subscriptions::apply(rows, &mut self.draft.objects, &change)?,
             Change::Location(change) => self.draft.change_location(self.base, &change)?,
             Change::User(change) => self.draft.change_user(self.base, &change)?,
             Change::SetAcl { schema, old, new } => {

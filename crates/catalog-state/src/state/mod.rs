@@ -37,6 +37,7 @@ mod rights;
 pub mod rows;
 pub mod small_commits;
 pub mod stages;
+mod subscriptions;
 mod temporary;
 mod users;
 mod view_ids;

@@ -64,6 +64,9 @@ pub enum ObjectKey {
     ViewId(TableId),
     /// An index: there if the view of this name has the reference.
     Reference(Reference, FullName),
+    Subscription(String),
+    /// That of the subscription of this name.
+    Position(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +93,8 @@ pub enum Object {
     /// In place of a `Count`, after a `setval` that no plain counter stands for.
     Counter(model::Counter),
     Name(FullName),
+    Subscription(Arc<crate::subscription::Subscription>),
+    Position(crate::subscription::Lsn),
 }
 
 /// From this version on, the key has this object, or none.
@@ -124,6 +129,8 @@ pub enum Kind {
     WithConstants = 57,
     ViewId = 58,
     Reference = 59,
+    Subscription = 80,
+    Position = 81,
 }
 
 impl ObjectKey {
@@ -159,6 +166,8 @@ impl ObjectKey {
             Self::Acl(Some(schema)) => with_names(Kind::Acl, &[&format!(".{schema}")]),
             Self::Mention(mention, origin) => [&mention_prefix(mention)[..], &origin.0.to_be_bytes()].concat(),
             Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
+            Self::Subscription(name) => with_names(Kind::Subscription, &[name]),
+            Self::Position(name) => with_names(Kind::Position, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
     }

@@ -29,7 +29,7 @@ pub use resolve::{
     referenced_by,
 };
 use statements::StatementBinder;
-pub use write::any_change_within;
+pub use write::{ReplicatedChanges, any_change_within};
 
 use crate::{Bound, Parameters, Parsed, PreparedAt, Schema, limits::on_large_stack};
 

@@ -60,6 +60,7 @@ impl<'a> StatementBinder<'a> {
             Syntax::Insert(_)
             | Syntax::Merge(_)
             | Syntax::Modify(_)
+            | Syntax::Replicate(_)
             | Syntax::Copy { .. }
             | Syntax::CopyFromFiles { .. } => {
                 let mut writes = WriteBinder::new(&mut self.queries);
@@ -83,6 +84,7 @@ impl<'a> StatementBinder<'a> {
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::ResourceGroup(command) => Ok(Statement::ResourceGroup(command.clone())),
             Syntax::Location(command) => Ok(Statement::Location(command.clone())),
+            Syntax::Subscription(command) => Ok(Statement::Subscription(command.clone())),
             Syntax::User(command) => Ok(Statement::User(command.clone())),
             Syntax::Session(command) => Ok(Statement::Session(command.clone())),
             _ => DefinitionBinder::new(&mut self.queries).statement(syntax),

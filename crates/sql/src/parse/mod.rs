@@ -29,6 +29,7 @@ mod sequences;
 mod session;
 mod split;
 mod statements;
+mod subscriptions;
 mod table;
 mod tokens;
 mod types;
@@ -60,6 +61,7 @@ pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
+pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
@@ -128,9 +130,21 @@ impl Parsed {
         let shown = match &syntax {
             Syntax::User(command) => command.without_password(),
             Syntax::Location(command) => command.without_settings(),
+            Syntax::Subscription(command) => command.without_connection(),
             _ => None,
         };
         Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)), None)
+    }
+
+    /// A statement that no text stands for.
+    pub fn replicating(changes: crate::ReplicatedChanges) -> Self {
+        Self::new(&format!("apply changes to {}", changes.table), Syntax::Replicate(Box::new(changes)))
+    }
+
+    /// Its name, if it cannot be part of a larger transaction.
+    pub fn commits_by_itself(&self) -> Option<&'static str> {
+        let Syntax::Subscription(command) = self.syntax() else { return None };
+        command.commits_by_itself().then(|| command.tag())
     }
 
     /// Has its quoted times read as of its preparation. Definitions and COPY read theirs when they run, as in PostgreSQL.
@@ -280,7 +294,7 @@ impl Parsed {
         match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
-            Syntax::ResourceGroup(_) => Right::Admin,
+            Syntax::ResourceGroup(_) | Syntax::Subscription(_) => Right::Admin,
             Syntax::Bookmark { .. } => Right::Write,
             _ => Right::None,
         }
@@ -334,6 +348,8 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+    Subscription(SubscriptionCommand),
+    Replicate(Box<crate::ReplicatedChanges>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

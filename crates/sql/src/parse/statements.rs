@@ -63,6 +63,8 @@ impl Reader<'_> {
             Ok(Syntax::User(command))
         } else if let Some(command) = self.location_command()? {
             Ok(Syntax::Location(command))
+        } else if let Some(command) = self.subscription_command()? {
+            Ok(Syntax::Subscription(command))
         } else if let Some(command) = self.derived_command()? {
             Ok(Syntax::Derived(command))
         } else if let Some((table, command)) = self.attempt(Self::policy_command)? {
@@ -171,6 +173,7 @@ impl Reader<'_> {
             | Syntax::Partition(_)
             | Syntax::Type(_)
             | Syntax::Location(_)
+            | Syntax::Subscription(_)
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }

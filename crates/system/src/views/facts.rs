@@ -31,6 +31,7 @@ pub struct Heard {
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
     pub savings: Vec<super::Savings>,
+    pub following: Vec<super::Following>,
 }
 
 impl Facts<'_> {

@@ -8,6 +8,7 @@ mod facts;
 mod locations;
 mod resource_groups;
 mod roles;
+mod subscriptions;
 mod wanted;
 
 pub use activity::Reads;
@@ -17,6 +18,7 @@ pub use facts::{Facts, Heard};
 pub use locations::locations;
 pub use resource_groups::resource_groups;
 use sql::SystemTable;
+pub use subscriptions::{Following, FollowingState};
 pub use wanted::only_query;
 
 impl Facts<'_> {
@@ -36,6 +38,7 @@ impl Facts<'_> {
             "queries" => Some(self.queries()),
             "history" => Some(self.history()),
             "advice" => Some(self.advice()),
+            "subscriptions" => Some(self.subscriptions()),
             _ => None,
         }
     }

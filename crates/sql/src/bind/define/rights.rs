@@ -119,6 +119,7 @@ impl DefinitionBinder<'_, '_> {
             | Statement::Steps { .. }
             | Statement::User(_)
             | Statement::Location(_)
+            | Statement::Subscription(_)
             | Statement::ResourceGroup(_)
             | Statement::Acl { .. } => {}
         }

@@ -154,7 +154,9 @@ impl WriteBinder<'_, '_> {
         }
         let deletes = effects.iter().any(|(_, effect)| matches!(effect, Effect::Delete));
         let updates = |columns: &[usize]| effects.iter().any(|(_, effect)| effect.updates_any(columns, &target));
-        self.check_no_action_follows(table, deletes, updates)?;
+        if !self.is_replicating {
+            self.check_no_action_follows(table, deletes, updates)?;
+        }
         let value = |at: usize| {
             by_effect(&effects, |it| it.new_row().map_or_else(|| target.deleted_value(at), |new| new[at].clone()))
         };

@@ -8,12 +8,14 @@ mod merge;
 mod modify;
 mod partitions;
 mod policies;
+mod replicated;
 mod restored_rows;
 mod upsert;
 
 pub use insert::{Given, Values};
 use model::{Error, Result, acl::Privileges};
 pub use partitions::any_change_within;
+pub use replicated::ReplicatedChanges;
 
 use super::{
     fail,
@@ -30,11 +32,13 @@ pub struct WriteBinder<'b, 'a> {
     written_partition: Option<Partition>,
     /// The kind of a write whose plan applies its table's row policies.
     policed: Option<Privileges>,
+    /// The source of a subscription has run the actions of foreign keys already.
+    is_replicating: bool,
 }
 
 impl<'b, 'a> WriteBinder<'b, 'a> {
     pub fn new(queries: &'b mut QueryBinder<'a>) -> Self {
-        Self { schema: queries.schema, queries, written_partition: None, policed: None }
+        Self { schema: queries.schema, queries, written_partition: None, policed: None, is_replicating: false }
     }
 
     /// For a write through a partition that the catalog does not have yet.
@@ -47,6 +51,7 @@ impl<'b, 'a> WriteBinder<'b, 'a> {
             Syntax::Insert(insert) => self.insert(insert),
             Syntax::Merge(merge) => self.merge(merge),
             Syntax::Modify(modify) => self.modify(modify),
+            Syntax::Replicate(changes) => self.replicate(changes),
             Syntax::Copy { table, columns, options } => {
                 let table = self.written_table(table)?;
                 self.copy(table, columns.as_deref(), options.clone())

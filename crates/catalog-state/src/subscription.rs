@@ -1,0 +1,229 @@
+//! Subscriptions to PostgreSQL's publications, and how far each has got.
+
+use std::{fmt, str::FromStr, sync::Arc};
+
+use model::{Error, FullName, Result, SqlState};
+use serde::{Deserialize, Serialize};
+
+use crate::change::conflict;
+
+/// The catalog's leader keeps a connection and a buffer for each.
+const MAX_SUBSCRIPTIONS: usize = 32;
+
+/// A definition is one value in the catalog. This is enough for about 40,000 columns.
+const MAX_DEFINITION_BYTES: usize = 1 << 20;
+
+/// A place in the source's write-ahead log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lsn(pub u64);
+
+/// Its position is kept apart, since that changes with every commit. The tables hold exactly those of the source's
+/// transactions whose commit records begin before the position.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Subscription {
+    /// Tells it from an earlier one of the same name.
+    pub id: u64,
+    /// Rises with each `Alter`, which fences whoever applies changes under the old definition.
+    pub generation: u64,
+    pub source: SourceAddress,
+    /// The source's system identifier. A position means nothing in another system's log.
+    pub system: u64,
+    pub publications: Vec<String>,
+    pub slot: Option<String>,
+    pub is_enabled: bool,
+    pub tables: Vec<SubscribedTable>,
+    /// When an admin last had the tables listed. That accepts every change of their columns before it.
+    pub refreshed_at: Lsn,
+    /// The commit record of a transaction that is to be left out.
+    pub skipped: Option<Lsn>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceAddress {
+    /// A connection string without its password.
+    pub settings: String,
+    pub sealed_password: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubscribedTable {
+    /// These three are the source's.
+    pub oid: u32,
+    pub name: FullName,
+    pub columns: Vec<SourceColumn>,
+    pub is_copied: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceColumn {
+    pub name: String,
+    pub type_oid: u32,
+    pub type_modifier: i32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SubscriptionChange {
+    pub name: String,
+    /// That of the subscription which is meant.
+    pub id: u64,
+    pub action: SubscriptionAction,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SubscriptionAction {
+    Create(Subscription, Lsn),
+    Alter(SubscriptionAlteration),
+    Drop,
+    /// Belongs in the commit of the rows. It fails with 40001 unless the generation and the position are still these.
+    Advance {
+        generation: u64,
+        from: Lsn,
+        to: Lsn,
+        tables: Option<Vec<SubscribedTable>>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SubscriptionAlteration {
+    Enable(bool),
+    Source(SourceAddress),
+    /// None also disables it.
+    Slot(Option<String>),
+    Skip(Option<Lsn>),
+    /// A table that has been copied already stays so.
+    Refresh {
+        tables: Vec<SubscribedTable>,
+        at: Lsn,
+    },
+}
+
+impl SubscriptionChange {
+    /// What becomes of the subscription of its name, and of that one's position. `count` is the number of all.
+    pub fn outcome(
+        &self,
+        old: Option<(Arc<Subscription>, Lsn)>,
+        count: usize,
+    ) -> Result<Option<(Arc<Subscription>, Lsn)>> {
+        let name = &self.name;
+        let (mut subscription, mut position) = match (&self.action, old) {
+            (SubscriptionAction::Create(..), Some(_)) => return Err(subscription_taken(name)),
+            (SubscriptionAction::Create(..), None) if count >= MAX_SUBSCRIPTIONS => {
+                return Err(too_much(format!("a cluster can have at most {MAX_SUBSCRIPTIONS} subscriptions")));
+            }
+            (SubscriptionAction::Create(new, position), None) => (Arc::new(new.clone()), *position),
+            (_, Some(old)) if old.0.id == self.id => old,
+            _ => return Err(conflict(&format!("subscription \"{name}\" was dropped by another statement"))),
+        };
+        match &self.action {
+            SubscriptionAction::Create(..) => {}
+            SubscriptionAction::Drop => return Ok(None),
+            SubscriptionAction::Alter(alteration) => Arc::make_mut(&mut subscription).alter(alteration)?,
+            SubscriptionAction::Advance { generation, from, to, tables } => {
+                if (*generation, *from) != (subscription.generation, position) || to <= from {
+                    return Err(conflict(&format!("subscription \"{name}\" was altered or advanced meanwhile")));
+                }
+                position = *to;
+                let Some(tables) = tables else { return Ok(Some((subscription, position))) };
+                Arc::make_mut(&mut subscription).tables = tables.clone();
+            }
+        }
+        if model::encoded_len(&subscription) > MAX_DEFINITION_BYTES {
+            return Err(too_much(format!("the tables of subscription \"{name}\" have too many columns")));
+        }
+        Ok(Some((subscription, position)))
+    }
+}
+
+impl Subscription {
+    fn alter(&mut self, alteration: &SubscriptionAlteration) -> Result<()> {
+        self.generation += 1;
+        match alteration {
+            SubscriptionAlteration::Enable(true) if self.slot.is_none() => {
+                let message = "cannot enable subscription that does not have a slot name";
+                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+            }
+            SubscriptionAlteration::Enable(is_enabled) => self.is_enabled = *is_enabled,
+            SubscriptionAlteration::Source(source) => self.source = source.clone(),
+            SubscriptionAlteration::Slot(slot) => {
+                (self.slot, self.is_enabled) = (slot.clone(), self.is_enabled && slot.is_some())
+            }
+            SubscriptionAlteration::Skip(skipped) => self.skipped = *skipped,
+            SubscriptionAlteration::Refresh { tables, at } => {
+                let old = std::mem::replace(&mut self.tables, tables.clone());
+                let copied =
+                    std::collections::BTreeSet::from_iter(old.iter().filter(|it| it.is_copied).map(|it| it.oid));
+                self.tables.iter_mut().for_each(|table| table.is_copied |= copied.contains(&table.oid));
+                self.refreshed_at = *at;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl fmt::Display for Lsn {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "{:X}/{:X}", self.0 >> 32, self.0 as u32)
+    }
+}
+
+impl FromStr for Lsn {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let half = |digits| u32::from_str_radix(digits, 16).ok().map(u64::from);
+        let read = text.split_once('/').and_then(|(high, low)| Some(Self(half(high)? << 32 | half(low)?)));
+        read.ok_or_else(|| {
+            Error::new(SqlState::INVALID_TEXT, format!("invalid input syntax for type pg_lsn: \"{text}\""))
+        })
+    }
+}
+
+pub fn subscription_taken(name: &str) -> Error {
+    Error::new(SqlState::DUPLICATE_OBJECT, format!("subscription \"{name}\" already exists"))
+}
+
+fn too_much(message: String) -> Error {
+    Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apply(old: &(Arc<Subscription>, Lsn), action: SubscriptionAction) -> Result<(Arc<Subscription>, Lsn)> {
+        let change = SubscriptionChange { name: "s".into(), id: 7, action };
+        change.outcome(Some(old.clone()), 1).map(Option::unwrap)
+    }
+
+    #[test]
+    fn only_one_of_two_appliers_advances_and_none_after_an_alter() {
+        let table = |oid, is_copied| SubscribedTable { oid, name: FullName::public("t"), columns: vec![], is_copied };
+        let subscription = Subscription {
+            id: 7,
+            generation: 0,
+            source: SourceAddress { settings: String::new(), sealed_password: None },
+            system: 1,
+            publications: vec![],
+            slot: Some("s".into()),
+            is_enabled: true,
+            tables: vec![table(1, false)],
+            refreshed_at: Lsn(0),
+            skipped: None,
+        };
+        let advance = |generation, from, to| {
+            let tables = Some(vec![table(1, true)]);
+            SubscriptionAction::Advance { generation, from: Lsn(from), to: Lsn(to), tables }
+        };
+        let first = apply(&(Arc::new(subscription.clone()), Lsn(10)), advance(0, 10, 20)).unwrap();
+        assert_eq!(apply(&first, advance(0, 10, 30)).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
+        assert!(apply(&first, advance(0, 20, 20)).is_err());
+        assert!(apply(&(Arc::new(Subscription { id: 8, ..subscription }), Lsn(10)), advance(0, 10, 20)).is_err());
+
+        // The admin listed the tables before the copy committed.
+        let refresh = SubscriptionAlteration::Refresh { tables: vec![table(1, false), table(2, false)], at: Lsn(25) };
+        let refreshed = apply(&first, SubscriptionAction::Alter(refresh)).unwrap();
+        assert_eq!(refreshed.0.tables, [table(1, true), table(2, false)]);
+        assert!(apply(&refreshed, advance(0, 20, 30)).is_err());
+        assert_eq!(apply(&refreshed, advance(1, 20, 30)).unwrap().1.to_string().parse(), Ok(Lsn(30)));
+    }
+}
