@@ -87,6 +87,7 @@ mod shop;
 mod spilling_cost;
 mod sql_files;
 mod stopping;
+mod subscriptions;
 mod temporary;
 mod transactions;
 mod types;

@@ -14,7 +14,7 @@ pub fn hold_steps(keeper: impl Fn(&str) -> Option<BoxFuture<'static, ()>> + Send
     KEEPER.get_or_init(|| Box::new(keeper));
 }
 
-pub(crate) async fn pass(step: &str) {
+pub async fn pass(step: &str) {
     if let Some(opened) = KEEPER.get().and_then(|keeper| keeper(step)) {
         opened.await;
     }

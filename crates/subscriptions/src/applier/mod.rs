@@ -139,6 +139,7 @@ impl Applier {
         let Subscription { id, generation, ref tables, .. } = self.subscription;
         let tables = std::mem::take(&mut self.has_changed_tables).then(|| tables.clone());
         let action = SubscriptionAction::Advance { generation, from: self.position, to, tables };
+        shards::pass_gate("advance").await;
         self.target.commit(SubscriptionChange { name: self.name.clone(), id, action }).await?;
         (self.position, self.taken, self.resumed) = (to, Default::default(), Instant::now());
         self.narrowed.take_if(|(_, failed)| *failed < to);
