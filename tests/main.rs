@@ -49,6 +49,7 @@ mod lake;
 mod large_catalog;
 mod launcher;
 mod lookups;
+mod lost_voters;
 mod matching;
 mod materialized;
 mod memory;

@@ -75,6 +75,7 @@ pub enum Key {
     Build(NodeId),
     Location(String),
     ResourceGroups,
+    Recovery,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -91,6 +92,7 @@ pub enum Record {
     Build(ClusterVersion),
     Location(Arc<model::files::DeclaredLocation>),
     ResourceGroups(Arc<crate::ResourceGroups>),
+    Recovery(Arc<crate::state::recovery::Recovery>),
 }
 
 /// Until the first write there are no shard records: the map follows from this and the active members. Sending a new

@@ -14,6 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::raft::LogEntry;
 
+/// The author of the versions that a recovery has skipped. Whoever has seen one of those has since started again, and taken on
+/// the new lineage, or it could not ask.
+const LOST: u64 = u64::MAX;
+
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Epoch {
     pub first: Version,
@@ -22,6 +26,11 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    /// Whether a node that has seen this version of the epoch may go on.
+    pub fn admits(&self, mark: HistoryMark) -> bool {
+        self.digest == mark.digest || self.author == LOST
+    }
+
     pub fn of(rows: &impl ReadRows, version: Version) -> io::Result<Self> {
         let found = rows.scan(Space::Epoch.key([]), &Space::Epoch.key([!version.0]))?.next().transpose()?;
         Ok(found.map(|(_, epoch)| epoch).unwrap_or_default())
@@ -49,6 +58,12 @@ pub fn extend(rows: &mut Rows, before: Version, author: u64) -> io::Result<()> {
         return Ok(());
     }
     rows.write(&Space::Epoch.key([!first.0]), &Epoch { first, digest: fold([last.digest, first.0, author]), author })
+}
+
+/// Notes a recovery, which has kept one version and skipped those up to another.
+pub fn skip(rows: &mut Rows, kept: Version, last_skipped: Version) -> io::Result<()> {
+    extend(rows, kept, LOST)?;
+    extend(rows, last_skipped, rand::random())
 }
 
 fn fold(numbers: impl IntoIterator<Item = u64>) -> u64 {

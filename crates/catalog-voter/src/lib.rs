@@ -5,6 +5,7 @@
 //! From the bottom up: the `disk` is a `log_file` for Raft's `log`, and a `state_file` for the state `machine`. The `network` carries
 //! Raft's messages. A `voter` is a running Raft node that answers requests, and `leader` and `verdicts` are its duties while it leads.
 //! `membership` starts and stops the voter, and `recovery` first finds out whom it may vote for.
+//! A `standby` only copies the state and the log, and an operator can `recover` the catalog from that.
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
@@ -34,11 +35,14 @@ mod network;
 mod pairing;
 mod queue;
 mod raft;
+mod recover;
 mod recovery;
 mod register;
 #[cfg(test)]
 mod replay_tests;
 mod slowness;
+mod standby;
+mod standby_file;
 mod state_file;
 mod succession;
 mod transfers;
@@ -48,5 +52,7 @@ mod vote_fence;
 mod voter;
 
 pub use membership::Membership;
-pub use pairing::has_files;
+pub use pairing::{has_files, retire as retire_files};
+pub use recover::Replayed;
+pub use standby::standbys;
 pub use voter::{Voter, skip_terms};

@@ -30,7 +30,7 @@ use crate::{
 };
 
 /// Entries applied in one transaction, whose pages all stay in memory until it commits.
-const APPLY_BATCH_ENTRIES: usize = 16;
+pub const APPLY_BATCH_ENTRIES: usize = 16;
 
 /// The whole state travels in pieces of about this size.
 const PIECE_BYTES: usize = 128 << 10;
@@ -95,7 +95,7 @@ impl Machine {
             later if later > version => None,
             recent if recent >= epoch.first => Some(mark.digest == epoch.digest),
             _ if mark == HistoryMark::default() => Some(true),
-            earlier => Some(self.read(move |_, rows| epochs::mark_of(rows, earlier)).await.ok()? == mark),
+            earlier => Some(self.read(move |_, rows| Epoch::of(rows, earlier)).await.ok()?.admits(mark)),
         }
     }
 
@@ -124,7 +124,7 @@ impl Machine {
         .await
     }
 
-    async fn write<T: Send + 'static>(
+    pub async fn write<T: Send + 'static>(
         &self,
         work: impl FnOnce(&mut State, &mut Rows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
@@ -144,7 +144,7 @@ impl Machine {
         .await
     }
 
-    async fn image(&self) -> io::Result<SnapshotOf<Types, Image>> {
+    pub async fn image(&self) -> io::Result<SnapshotOf<Types, Image>> {
         self.read(|_, rows| {
             let mut all = rows.0.range_owned(..).map_err(io::Error::other)?;
             let mut next_piece = move || {
@@ -186,7 +186,7 @@ fn replay(disk: &Disk, state: &mut State) -> io::Result<()> {
     }
 }
 
-fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
+pub fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
     let mut progress = progress(rows)?;
     let mut outcomes = Vec::new();
     for entry in entries {

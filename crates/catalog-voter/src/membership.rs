@@ -55,7 +55,7 @@ const RECOVER_AFTER: Duration = Duration::from_secs(5);
 
 /// This node's membership of the Raft group. Every node has one, which is idle and costs nothing until a leader calls.
 pub struct Membership {
-    dir: PathBuf,
+    pub dir: PathBuf,
     tickets: TicketLimits,
     sync_delay: Duration,
     disk: Mutex<Option<Disk>>,
@@ -104,6 +104,10 @@ impl Membership {
         let (register, absence, transfers) = (self.register.clone(), self.absence.clone(), self.transfers.clone());
         let (vote_fence, backoff, appender) = Default::default();
         Network { transport: node.transport.clone(), vote_fence, backoff, appender, register, absence, transfers }
+    }
+
+    pub fn has_taken_part(&self) -> bool {
+        self.has_taken_part.load(SeqCst)
     }
 
     pub async fn await_witnesses(&self) {
@@ -391,6 +395,10 @@ impl Membership {
             }
             Message::Vouch(mark) => sent(Ok::<_, Error>(self.voter().ok_or_else(not_ready)?.vouch_for(mark).await)),
             Message::Follows(vote) => sent(self.voter().ok_or_else(not_ready).map(|it| it.machine.disk.follows(vote))),
+            Message::Copy(after) => {
+                self.voter().ok_or_else(not_ready)?.send_copy(after, channel).await?;
+                sent(Ok::<_, Error>(None::<()>))
+            }
             Message::Fence(vote) => match self.voter() {
                 Some(voter) => {
                     let request = VoteRequest::new(vote, voter.raft.data_metrics().borrow_watched().last_log);

@@ -55,6 +55,9 @@ pub enum Message {
     Vouch(HistoryMark),
     /// Asks whether this is still the voter's latest vote.
     Follows(Vote),
+    /// From a standby to the leader, with the last entry that it has. It has many answers, each an `Option` of a
+    /// `standby_file::Frame`, of which the last is None. It needs `ClusterVersion::V8`.
+    Copy(Option<LogId>),
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -131,6 +134,17 @@ impl Peer {
         let answer = answer.map_err(|_| Error::unreachable(self.node, "no answer"))??;
         self.channel = Some(channel);
         answer
+    }
+
+    /// For a node that does not vote, and a message that has many answers.
+    pub async fn begin(&self, message: Message) -> Result<Channel> {
+        let mut channel = self.network.transport.open(self.node, Service::Raft);
+        channel.send(model::encode(&(None::<Reading>, message))).await.map(|()| channel)
+    }
+
+    pub async fn next_answer<T: DeserializeOwned>(&self, channel: &mut Channel) -> Result<T> {
+        let answer = tokio::time::timeout(timeouts::RAFT_ANSWER, receive::<(Option<Reading>, Bytes)>(channel)).await;
+        model::decode(&answer.map_err(|_| Error::unreachable(self.node, "no answer"))??.1)?
     }
 
     async fn send(&self, channel: &mut Channel, message: Message) -> Result<()> {

@@ -60,6 +60,12 @@ pub fn set_aside(dir: &Path) -> io::Result<()> {
     FILES.into_iter().try_for_each(|names| set_one_aside(dir, names))
 }
 
+/// Renames the files of a history that a recovery has given up.
+pub fn retire(dir: &Path) -> io::Result<()> {
+    let mut names = FILES.iter().flat_map(|&(name, aside)| [name, aside]);
+    names.try_for_each(|name| set_one_aside(dir, (name, &format!("before-recovery.{name}"))))
+}
+
 fn set_one_aside(dir: &Path, (name, aside): (&str, &str)) -> io::Result<()> {
     match dir.join(name).try_exists()? {
         true => fs::rename(dir.join(name), dir.join(aside)),

@@ -222,8 +222,17 @@ impl Host {
             let word = &Knock::Gone { address, passes_on: false };
             let voters =
                 self.node.directory.voter_addresses(false).into_iter().filter(|(voter, _)| *voter != self.node.id);
-            join_all(voters.map(|(_, at)| timeout(timeouts::GREETING_ANSWER, knock(&self.node.transport, at, word))))
-                .await;
+            let tell = |(_, at)| timeout(timeouts::GREETING_ANSWER, knock(&self.node.transport, at, word));
+            let has_told_any = join_all(voters.map(tell)).await.iter().any(|told| matches!(told, Ok(Ok(_))));
+            if !has_told_any
+                && !self.node.directory.voters().contains(&self.node.id)
+                && !self.membership.has_taken_part()
+            {
+                return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no voter answers, so none has been told")
+                    .with_hint(
+                        "Start the voters that are left. If all of their disks are lost, see `shardline recover`.",
+                    ));
+            }
         }
         self.membership.write_off(address);
         Ok(())

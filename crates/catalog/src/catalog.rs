@@ -86,9 +86,9 @@ impl Catalog {
     }
 
     /// Waits until this process must end: a later one has taken its place, or it has met another history of the catalog,
-    /// or its voter's file is not one that it can go on with.
+    /// or its voter's file is not one that it can go on with, or the catalog has been recovered.
     pub async fn fenced(&self) -> Error {
-        self.node.until_ended().await
+        self.host.until_ended().await
     }
 
     /// Stops answering and voting. Nothing is lost if the process ends without this.

@@ -12,7 +12,7 @@ use health::{Evidence, Monitor};
 use model::{ClusterVersion, NodeId, Result};
 use timeouts::{NOTICE_EVERY, NOTICE_TIMEOUT, PROGRESS_SIGN_EVERY};
 use tokio::{
-    sync::watch,
+    sync::{Semaphore, watch},
     time::{sleep, timeout},
 };
 use transport::Channel;
@@ -30,6 +30,8 @@ pub struct Host {
     pub is_founding: watch::Sender<bool>,
     /// It was started as a cluster of one, so that no copy of its disk can be from before others joined.
     pub is_alone: bool,
+    /// Has one permit, for saving the identity of a running node.
+    pub identity_turn: Semaphore,
 }
 
 impl Host {
@@ -60,7 +62,8 @@ impl Host {
         }
         match (request, self.membership.voter()) {
             (Request::Compare(version, address), _) => {
-                if self.membership.is_starting_without(&self.node, from) {
+                // A node that has gone over to a recovered catalog knows of no voter.
+                if self.membership.is_starting_without(&self.node, from) || self.node.directory.voters().is_empty() {
                     Box::pin(self.node.presence_at(address)).await;
                 }
                 self.node.follower.announce(version);

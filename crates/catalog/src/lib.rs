@@ -18,6 +18,7 @@ mod counters;
 mod founding;
 mod holdings;
 mod host;
+mod recovered;
 mod request_limiter;
 mod spare_intents;
 mod startup;
@@ -33,6 +34,7 @@ pub use catalog_copy::{
     claim::{Claim, Room},
     owner_of,
 };
+pub use catalog_state::Limits;
 pub use catalog_state::state::holds::is_held;
 pub use catalog_state::{
     Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyClaim, KeyDigest, KeyHash, KeyRows,
@@ -41,6 +43,7 @@ pub use catalog_state::{
     UserChange, Verifier, Wanted, concurrent_update, no_such_user, wanted_copies,
 };
 pub use catalog_state::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness, GroupChange};
+pub use catalog_voter::{Replayed, standbys};
 pub use config::{Config, Start};
 pub use holdings::{Intent, Pin};
 pub use ticket::Ticket;

@@ -17,7 +17,10 @@ use catalog_state::{Limits, MemberState, member::Profile};
 use catalog_voter::Membership;
 use memory::TheNode;
 use model::{Error, Result, SqlState};
-use tokio::{sync::watch, time::timeout};
+use tokio::{
+    sync::{Semaphore, watch},
+    time::timeout,
+};
 use tokio_util::sync::CancellationToken;
 use transport::Service;
 
@@ -54,13 +57,14 @@ impl Host {
             predecessors: identity.predecessors.clone(),
             is_founding: watch::Sender::new(identity.founding),
             is_alone: matches!(start, Start::Alone),
+            identity_turn: Semaphore::new(1),
         });
         let memo = node.memos.read()?;
         node.transport.fence(node.id, memo.incarnation);
         node.client.seen.send_replace(memo.seen);
         tokio::select! {
             biased;
-            reason = node.until_ended() => return Err(reason),
+            reason = host.until_ended() => return Err(reason),
             entered = host.enter(identity, dir) => entered?,
         }
         Ok(host)
@@ -109,6 +113,7 @@ impl Host {
                     this.node.forget_greetings(),
                     this.node.look_for_voters(),
                     this.node.check_history(),
+                    this.membership.stand_by(&this.node),
                     this.stay_a_member(identity.token),
                     this.save_voters(identity, dir)
                 )
@@ -143,7 +148,9 @@ impl Host {
             }
             drop(latest);
             let lineage = self.node.transport.lineage();
-            if (&voters, &drained, &lineage) != (&identity.voters, &identity.drained, &identity.lineage) {
+            if (&voters, &drained, &lineage) != (&identity.voters, &identity.drained, &identity.lineage)
+                && let Ok(_turn) = self.identity_turn.acquire().await
+            {
                 let (changed, dir) = (Identity { voters, drained, lineage, ..identity.clone() }, dir.clone());
                 match memory::spawn_blocking(TheNode, move || changed.save(&dir).map(|()| changed)).await {
                     Ok(Ok(saved)) => identity = saved,

@@ -231,6 +231,8 @@ states! {
     UNCHECKED_KEYS = b"40S04",
     /// It is another writer's turn to add keys to the table. This one waits a little, and commits again.
     NOT_ITS_TURN = b"40S05",
+    /// This process ends, and the next one belongs to a catalog that an operator has recovered.
+    CATALOG_RECOVERED = b"57S01",
     /// The write may have happened.
     COMPLETION_UNKNOWN = b"40003",
     INSUFFICIENT_PRIVILEGE = b"42501",

@@ -139,6 +139,43 @@ impl Layout {
         })
     }
 
+    /// A shard that lies wholly on these nodes trades its last replica for one of an equal shard, so no load changes.
+    pub fn keep_one_beyond(&mut self, nodes: &[NodeId]) {
+        let is_among = Vec::from_iter(self.ids.iter().map(|id| nodes.contains(id)));
+        for shard in 0..self.shards.len() {
+            if self.shards[shard].holders.iter().all(|&node| is_among[node])
+                && let Some((place, other, other_place)) = self.best_trade(shard, &is_among)
+            {
+                let (from, to) = (self.shards[shard].holders[place], self.shards[other].holders[other_place]);
+                (self.shards[shard].holders[place], self.shards[other].holders[other_place]) = (to, from);
+            }
+        }
+    }
+
+    /// It prefers two nodes that are on the same stride, as `fill` has it.
+    fn best_trade(&self, shard: usize, is_among: &[bool]) -> Option<(usize, usize, usize)> {
+        let own = &self.shards[shard];
+        let may_take = |holders: &[usize], place: usize, node: usize| {
+            let changed = (0..holders.len()).map(|at| if at == place { node } else { holders[at] });
+            !self.is_full[node]
+                && !holders.contains(&node)
+                && self.domains_of(changed.clone()) >= self.domains_of(holders.iter().copied())
+                && changed.clone().any(|node| !is_among[node])
+        };
+        let equals = self.shards.iter().enumerate().filter(|(_, other)| other.share.abs_diff(own.share) <= 1);
+        let theirs = equals.flat_map(|(at, other)| (0..other.holders.len()).map(move |place| (at, place)));
+        let trades = theirs.flat_map(|(other, at)| (0..own.holders.len()).map(move |place| (place, other, at)));
+        let nodes = |&(place, other, at): &(usize, usize, usize)| (own.holders[place], self.shards[other].holders[at]);
+        let is_legal = |trade @ &(place, other, at): &(usize, usize, usize)| {
+            let (from, to) = nodes(trade);
+            may_take(&own.holders, place, to) && may_take(&self.shards[other].holders, at, from)
+        };
+        trades.filter(is_legal).min_by_key(|trade @ &(place, _, at)| {
+            let (from, to) = nodes(trade);
+            (from % REPLICAS != to % REPLICAS, Reverse(place.min(at)))
+        })
+    }
+
     /// Evens out reads by reordering each shard's replicas, which moves no data.
     pub fn balance_first_replicas(&mut self) {
         while let Some(chain) = self.best_chain() {

@@ -9,7 +9,7 @@ mod voters;
 
 use layout::Layout;
 use model::{NodeId, Replica, Shard, ShardId, ShardMap};
-pub use voters::{MAX_VOTERS, choose_voters};
+pub use voters::{MAX_VOTERS, choose_standbys, choose_voters};
 
 /// Two replicas may be lost, and a write needs only two to go on.
 pub const REPLICAS: usize = 3;
@@ -88,11 +88,14 @@ fn widths(map: &ShardMap) -> impl Iterator<Item = (&Shard, u128)> {
 /// The moves that take all replicas off other nodes than `nodes`, and give every shard its replicas across domains and
 /// every node its share, while copying as little as they can.
 pub fn rebalance(map: &ShardMap, nodes: &[EligibleNode]) -> Vec<Move> {
-    rebalance_around(map, nodes, &[])
+    rebalance_around(map, nodes, &[], &[])
 }
 
 /// As `rebalance`. The nodes that are `full` keep their replicas, and get more only if no other node could take them.
-pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId]) -> Vec<Move> {
+///
+/// If at least half of the nodes are no `voters`, each shard gets a replica on one of those. So the loss of all voters, from
+/// which the catalog can be recovered, loses no shard.
+pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId], voters: &[NodeId]) -> Vec<Move> {
     if nodes.is_empty() {
         return Vec::new();
     }
@@ -105,6 +108,9 @@ pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId])
     layout.trim();
     layout.fill();
     layout.balance_replicas();
+    if nodes.len() >= 2 * MAX_VOTERS {
+        layout.keep_one_beyond(voters);
+    }
     layout.balance_first_replicas();
     let unchanged = |shard: &Shard, to: &[NodeId]| shard.replicas.iter().map(|replica| &replica.node).eq(to);
     let moves = map.shards.iter().zip(layout.holders()).filter(|(shard, to)| !unchanged(shard, to));

@@ -177,10 +177,27 @@ fn a_full_node_keeps_its_replicas_and_gets_no_more() {
     let nodes: Vec<_> =
         (1..=6).map(|id| EligibleNode { id: NodeId(id), domain: ["a", "b", "c"][id as usize % 3] }).collect();
     let (mut map, full) = (lay_out(&nodes, ShardId(0), 0), NodeId(3));
-    for Move { shard, to } in rebalance_around(&map, &nodes[..5], &[full]) {
+    for Move { shard, to } in rebalance_around(&map, &nodes[..5], &[full], &[]) {
         let replicas = &mut map.shards[shard.0 as usize].replicas;
         assert!(to.len() == 3 && (!to.contains(&full) || replicas.iter().any(|replica| replica.node == full)));
         *replicas = to.into_iter().map(|node| Replica { node, generation: 0 }).collect();
     }
-    assert_eq!(rebalance_around(&map, &nodes[..5], &[full]), []);
+    assert_eq!(rebalance_around(&map, &nodes[..5], &[full], &[]), []);
+}
+
+#[test]
+fn no_shard_stays_on_voters_alone_and_few_replicas_move_for_that() {
+    for (count, domains) in [(10, 1), (10, 3), (11, 8), (16, 3), (16, 4), (25, 1), (400, 1), (400, 3), (400, 8)] {
+        let nodes = nodes((0..count).map(|node| node % domains));
+        let (mut map, voters) =
+            (lay_out(&nodes, ShardId(0), 1), Vec::from_iter(choose_voters(&nodes, &BTreeSet::new())));
+        let is_on_voters = |shard: &&Shard| shard.replicas.iter().all(|replica| voters.contains(&replica.node));
+        let (exposed, loads) = (map.shards.iter().filter(is_on_voters).count(), extremes(&map, &nodes, REPLICAS));
+        let moves = rebalance_around(&map, &nodes, &[], &voters);
+        assert!(carry_out(&mut map, &moves) <= 2 * exposed);
+        assert_safe(&map, &nodes);
+        assert_eq!((map.shards.iter().filter(is_on_voters).count(), extremes(&map, &nodes, REPLICAS)), (0, loads));
+        assert_eq!(rebalance_around(&map, &nodes, &[], &voters), []);
+        println!("{count} nodes in {domains} domains: {exposed} shards");
+    }
 }

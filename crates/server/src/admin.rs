@@ -1,9 +1,12 @@
 use std::{
+    fs::File,
     net::{Ipv4Addr, SocketAddr},
+    path::Path,
     sync::Arc,
+    time::SystemTime,
 };
 
-use catalog::User;
+use catalog::{Limits, Replayed, Snapshot, User};
 use model::{Result, Right};
 use transport::{Secret, Transport};
 
@@ -18,4 +21,32 @@ pub async fn appoint_admin(address: SocketAddr, secret: Option<Arc<Secret>>, nam
 /// Says, through the same port, that the disk of the node at `gone` will never return.
 pub async fn write_off(address: SocketAddr, secret: Option<Arc<Secret>>, gone: SocketAddr) -> Result<()> {
     catalog::write_off(&Transport::bind((Ipv4Addr::LOCALHOST, 0).into(), secret)?, address, gone).await
+}
+
+/// The copy of the catalog in a standby's directory.
+pub struct Recovery {
+    copy: Replayed,
+    lock: Option<File>,
+}
+
+impl Recovery {
+    /// One that `will_be_carried_out` is refused while the node runs.
+    pub async fn prepare(data_dir: &Path, will_be_carried_out: bool) -> Result<Self> {
+        let lock = (will_be_carried_out && data_dir.exists()).then(|| crate::node::lock(data_dir)).transpose()?;
+        Ok(Self { copy: Replayed::open(&data_dir.join("catalog"), Limits::REAL).await?, lock })
+    }
+
+    pub fn snapshot(&self) -> &Snapshot {
+        &self.copy.snapshot
+    }
+
+    /// As `Replayed::complete_at`.
+    pub fn complete_at(&self) -> SystemTime {
+        self.copy.complete_at
+    }
+
+    pub async fn carry_out(self) -> Result<()> {
+        let _lock = self.lock.ok_or_else(|| model::Error::internal("the node's directory is not locked"))?;
+        self.copy.recover().await
+    }
 }

@@ -10,7 +10,7 @@ mod probes;
 mod stop;
 mod tls;
 
-pub use admin::{appoint_admin, write_off};
+pub use admin::{Recovery, appoint_admin, write_off};
 pub use catalog::Start;
 pub use executor::Workers;
 pub use model::Error;

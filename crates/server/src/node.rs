@@ -300,7 +300,7 @@ fn check_is_alone(catalog: &Catalog) -> Result<()> {
 }
 
 /// Two processes on one directory would vote twice as one node. The lock ends with the process, however it ends.
-fn lock(dir: &Path) -> Result<File> {
+pub fn lock(dir: &Path) -> Result<File> {
     let file = make_private(dir).and_then(|()| File::create(dir.join("lock")));
     let file = file.map_err(|error| failed(format!("cannot use {}", dir.display()), error))?;
     match file.try_lock() {

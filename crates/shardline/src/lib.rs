@@ -16,6 +16,7 @@ mod long_turns;
 mod machine;
 mod node;
 mod options;
+mod recover;
 mod regret;
 mod runtimes;
 mod security;
@@ -61,6 +62,8 @@ enum Command {
     Admin(security::Admin),
     /// Tell voters that wait for a node that it is gone for good. Commits that only its disk had are lost
     Gone(security::Gone),
+    /// Go on from another node's copy of the catalog, once the disks of all voters are lost
+    Recover(recover::Arguments),
     /// Load a workload, ask its queries, check the answers against DuckDB, and report waits, bytes and memory
     #[command(args_conflicts_with_subcommands = true)]
     Bench {
@@ -117,6 +120,7 @@ pub fn run() -> anyhow::Result<()> {
         Command::Secret { file } => security::new_secret(&file),
         Command::Admin(arguments) => arguments.run(),
         Command::Gone(arguments) => arguments.run(),
+        Command::Recover(arguments) => recover::run(arguments),
         Command::Cluster(command) => cluster::run(command),
         Command::Formats => {
             let formats = [server::WIRE, CATALOG, SEGMENT, cluster::FORMAT, loader::BACKUP_FORMAT];

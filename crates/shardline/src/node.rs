@@ -1,15 +1,19 @@
 //! `shardline node`.
 
 use std::{
+    env,
     io::Write,
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs},
     num::NonZeroUsize,
+    os::unix::process::CommandExt,
     path::PathBuf,
+    process::Command,
     time::Duration,
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
 use clap::{ArgGroup, Args};
+use model::SqlState;
 use nix::sys::stat::{Mode, umask};
 use server::{ClientThreads, Config, Server, Start};
 use tokio::signal::unix::{SignalKind, signal};
@@ -178,8 +182,20 @@ async fn serve_until_stopped(
             tracing::info!("stopping at once");
             Ok(())
         }
-        served = serve => served.map_err(explained),
+        served = serve => match served {
+            Err(error) if error.state == SqlState::CATALOG_RECOVERED => Err(start_again(&error)),
+            served => served.map_err(explained),
+        },
     }
+}
+
+/// Replaces this process by a new one with the same id and options, so that no supervisor is needed. It returns only an error.
+fn start_again(reason: &server::Error) -> anyhow::Error {
+    eprintln!("{}", reason.message);
+    let mut arguments = env::args_os();
+    let name = arguments.next().unwrap_or_default();
+    let failure = env::current_exe().map(|program| Command::new(program).arg0(name).args(arguments).exec());
+    anyhow!(failure.unwrap_or_else(|error| error)).context("this node must be started again")
 }
 
 /// An error with its detail and its hint.

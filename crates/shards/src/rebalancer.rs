@@ -272,7 +272,7 @@ async fn plan(snapshot: Arc<Snapshot>, is_splitting: bool) -> Result<Vec<Move>> 
             Shard { replicas: shard.replicas.iter().chain(incoming).copied().collect(), ..*shard }
         };
         let map = ShardMap { shards: snapshot.shard_map().shards.iter().map(whole).collect() };
-        let mut moves = placement::rebalance_around(&map, &nodes, &full);
+        let mut moves = placement::rebalance_around(&map, &nodes, &full, snapshot.voters());
         if is_splitting {
             let is_active = |replica: &Replica| nodes.iter().any(|node| node.id == replica.node);
             let is_hurt = |shard: Shard| {

@@ -13,7 +13,12 @@ use model::{Distribution, Error, Result, TableId, Version};
 use storage::PathDigest;
 use tokio::{runtime::Handle, sync::watch, time::sleep};
 
-use crate::{Shards, damage, node::StorageNode, place::FileId, throttle::Pace};
+use crate::{
+    Shards, damage,
+    node::StorageNode,
+    place::{FileId, Place},
+    throttle::Pace,
+};
 
 /// A sweep costs a call to the catalog's leader, which 1,000 nodes then make 33 times a second.
 pub(crate) const SWEEP_EVERY: Duration = Duration::from_secs(30);
@@ -139,9 +144,9 @@ impl Shards {
         }
         // A file that is written after this has an intent or a generation that the answer does not know, and so stays.
         let (needed, disk) = (self.0.catalog.needed().await?, self.0.disk.clone());
-        let is_needless = move |file: &FileId| !file.is_among(&needed);
         let scanner = self.0.scanner.clone();
         let delete = move || {
+            let is_needless = |file: &FileId| !file.is_among(&needed);
             let (files, mut deleted) = (disk.files()?, Vec::new());
             damage::noted(&disk).into_iter().filter(&is_needless).for_each(|file| damage::forget(&disk, file));
             let mut delete_one = |(folder, name): (String, String)| {
@@ -149,6 +154,10 @@ impl Shards {
                 deleted.extend(needless.map(|file| PathDigest::of(&file.path(&disk))));
                 if deleted.len() == FORGOTTEN_AT_ONCE {
                     scanner.forget(deleted.drain(..));
+                }
+                if needless.is_some_and(|file| file.place != Place::Cache && needed.may_be_of_lost_commit(file.segment))
+                {
+                    disk.copy_aside(&folder, &name)?;
                 }
                 match needless.map_or(Ok(()), |_| disk.remove(&folder, &name)) {
                     // It has gone since it was listed.

@@ -35,6 +35,7 @@ mod late_commits;
 mod links;
 mod logins;
 mod lost_data;
+mod lost_voters;
 mod moved_votes;
 mod network;
 mod old_snapshots;

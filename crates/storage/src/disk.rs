@@ -28,6 +28,9 @@ use crate::{
 /// Files are written here and then renamed, so a file under its real name is always whole.
 const PARTIAL_FOLDER: &str = "partial";
 
+const SET_ASIDE_FOLDER: &str = "set-aside";
+const COPIED_BYTES: usize = 64 << 10;
+
 /// Holds one byte, which nothing reads.
 const PROBE_FILE: &str = "probe";
 
@@ -122,6 +125,29 @@ impl Disk {
         self.parent.sync_all()?;
         *self.opened.lock() = new.into();
         Ok(())
+    }
+
+    /// Gives the file a second name, in a folder that only an operator empties.
+    pub fn copy_aside(&self, folder: &str, name: &str) -> io::Result<()> {
+        let (path, aside) = (self.path(folder, name), self.path(SET_ASIDE_FOLDER, name));
+        self.make_folder_for(&aside)?;
+        if fs::hard_link(&path, &aside).is_err_and(|error| error.kind() != io::ErrorKind::AlreadyExists) {
+            self.copy(&path, &aside).map_err(io::Error::other)?;
+        }
+        [&*self.dir, &self.dir.join(SET_ASIDE_FOLDER)].into_iter().try_for_each(sync_dir)
+    }
+
+    /// For a file that lies in a pack, or on a file system without links.
+    fn copy(&self, from: &Path, to: &Path) -> Result<()> {
+        let (stored, mut copy, mut buffer) = (self.open_segment(from)?, self.create()?, vec![0; COPIED_BYTES]);
+        let bytes = stored.fingerprint()?.bytes;
+        for offset in (0..bytes).step_by(COPIED_BYTES) {
+            let buffer = &mut buffer[..COPIED_BYTES.min((bytes - offset) as usize)];
+            stored.read_exact_at(buffer, offset)?;
+            copy.write_all(buffer)?;
+        }
+        copy.sync()?;
+        copy.rename(to)
     }
 
     /// Deletes it from the directory that was opened, wherever that is now.
@@ -334,6 +360,7 @@ impl Disk {
             let folder = folder?;
             let has_whole_files = folder.file_name() != PARTIAL_FOLDER
                 && folder.file_name() != PACKS_FOLDER
+                && folder.file_name() != SET_ASIDE_FOLDER
                 && folder.file_type()?.is_dir();
             let files = has_whole_files.then(|| fs::read_dir(folder.path())).transpose()?.into_iter().flatten();
             io::Result::Ok(files.map_ok(move |file| (name(&folder), name(&file))))

@@ -35,6 +35,7 @@ pub struct Incarnations {
     is_fenced: watch::Sender<bool>,
     pub descent: Mutex<Descent>,
     pub claimant: watch::Sender<Option<NodeId>>,
+    pub recovered: watch::Sender<Option<model::Lineage>>,
     /// The node that a member of some cluster has dialed here, while this one had no id.
     pub sought: watch::Sender<Option<NodeId>>,
 }

@@ -38,7 +38,9 @@ impl Transport {
     pub fn learn_lineage(&self, lineage: &Lineage) {
         let descent = {
             let mut known = self.0.incarnations.descent.lock();
-            if !lineage.is_ahead_of(&known.1) && lineage.parts_from(&known.1).is_none() {
+            if known.1.is_recovery_of(lineage)
+                || !lineage.is_ahead_of(&known.1) && lineage.parts_from(&known.1).is_none()
+            {
                 return;
             }
             known.1 = lineage.clone();
@@ -57,6 +59,12 @@ impl Transport {
         let mut claimant = self.0.incarnations.claimant.subscribe();
         claimant.wait_for(Option::is_some).await.ok().and_then(|claimant| *claimant).expect("the sender is alive")
     }
+
+    /// Waits until another node shows that this cluster's catalog has been recovered, and gives the new lineage.
+    pub async fn recovered(&self) -> Lineage {
+        let mut recovered = self.0.incarnations.recovered.subscribe();
+        recovered.wait_for(Option::is_some).await.ok().and_then(|it| it.clone()).expect("the sender is alive")
+    }
 }
 
 pub fn frame_of(descent: &Descent) -> Option<Frame> {
@@ -67,7 +75,11 @@ impl Connection {
     pub(crate) fn hear_of_lineage(&self, node: &TransportNode, frame: &Frame) -> Result<(), Violation> {
         let theirs: Descent = model::decode(&frame.payload).map_err(|_| "it named no lineage")?;
         self.state.lock().ends.descent = Some(theirs.clone());
-        let Some(first) = parting(&node.incarnations.descent.lock(), &theirs) else { return Ok(()) };
+        let ours = node.incarnations.descent.lock().clone();
+        let Some(first) = parting(&ours, &theirs) else { return Ok(()) };
+        if theirs.1.is_recovery_of(&ours.1) {
+            node.incarnations.recovered.send_replace(Some(theirs.1));
+        }
         if self.peer != UNIDENTIFIED && !self.state.lock().has_dialed() && node.me() < first {
             node.incarnations.claimant.send_replace(Some(self.peer));
         }

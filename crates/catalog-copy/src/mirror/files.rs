@@ -4,10 +4,12 @@ use std::{collections::BTreeSet, io, sync::Arc};
 
 use catalog_state::{
     Segment, SegmentId,
+    records::{Key, Record},
     segment::{Listing, ManifestId},
     state::{
         Intents, manifests,
         readable::Readable,
+        recovery::Recovery,
         rows::{FrozenRows, ReadRows, Rows, Space, successor},
     },
 };
@@ -149,6 +151,10 @@ impl Mirror {
             intents,
             replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
+            recovery: match self.records.latest(&Key::Recovery) {
+                Some(Record::Recovery(recovery)) => Some(recovery.clone()),
+                _ => None,
+            },
             rows: self.store.rows(),
             _store: self.store.clone(),
         }
@@ -183,6 +189,7 @@ pub struct Needed {
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
+    recovery: Option<Arc<Recovery>>,
     rows: Arc<FrozenRows>,
     _store: Arc<Store>,
 }
@@ -195,6 +202,11 @@ impl Needed {
         // A piece of an update may move a replicated table's listing to the child of a split that we have yet to hear of.
         let is_ours = |shard| self.replicas.contains(&(shard, generation)) || Some(shard) > self.last_shard;
         unheard_of || !self.intents.is_over(id.intent) || self.shards_of(id).any(is_ours)
+    }
+
+    /// Whether the file may hold rows that were acknowledged, and that a recovery of the catalog has given up.
+    pub fn may_be_of_lost_commit(&self, id: SegmentId) -> bool {
+        self.recovery.as_ref().is_some_and(|recovery| recovery.may_have_lost(id.intent))
     }
 
     /// Whether some snapshot can still see this segment of a replicated table.

@@ -30,6 +30,7 @@ mod premises;
 pub mod progress;
 mod quota;
 pub mod readable;
+pub mod recovery;
 pub mod removals;
 mod replicas;
 pub mod replication;

@@ -86,6 +86,30 @@ impl Cluster {
         self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest().voters().to_vec()
     }
 
+    /// The node must be up.
+    pub fn standbys_known_to(&self, machine: usize) -> Vec<usize> {
+        let snapshot = self.machines[machine - 1].node.as_ref().unwrap().engine.get().unwrap().catalog().latest();
+        self.machines_with_ids(&Vec::from_iter(catalog::standbys(&snapshot)))
+    }
+
+    /// Of those that are up.
+    pub fn machines_with_ids(&self, ids: &[model::NodeId]) -> Vec<usize> {
+        let id_of = |machine: usize| Some(self.machines[machine - 1].node.as_ref()?.engine.get()?.catalog().me());
+        Vec::from_iter(self.machines().into_iter().filter(|&it| id_of(it).is_some_and(|id| ids.contains(&id))))
+    }
+
+    /// An operator recovers the catalog on a machine whose node is stopped. The command runs beside another node, which is up.
+    pub fn recover(&mut self, machine: usize, beside: usize) -> Result<()> {
+        let (dir, outcome) = (self.dir_of(machine).join("catalog"), Arc::new(OnceLock::new()));
+        let ended = outcome.clone();
+        self.spawn_on(beside, |_| async move {
+            let recovered = async { catalog::Replayed::open(&dir, catalog::Limits::REAL).await?.recover().await };
+            drop(ended.set(recovered.await));
+        });
+        assert!(self.run_until(PATIENCE, |_| outcome.get().is_some()), "a recovery never ended");
+        outcome.get().unwrap().clone()
+    }
+
     pub fn segment_files(&self, machine: usize) -> usize {
         let list = |dir: PathBuf| dir.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
         list(self.machines[machine - 1].dir.join("shards")).flat_map(list).count()

@@ -26,9 +26,9 @@ use crate::{
     system,
 };
 
-/// Why a start may fail: another process is this node, its files are damaged, or its options are refused.
-const REASONS_TO_EXIT: [SqlState; 3] =
-    [SqlState::OBJECT_IN_USE, SqlState::DATA_CORRUPTED, SqlState::INVALID_PARAMETER_VALUE];
+/// Why a start may fail: another process is this node, its files are damaged, its options are refused, or the catalog was recovered.
+const REASONS_TO_EXIT: [SqlState; 4] =
+    [SqlState::CATALOG_RECOVERED, SqlState::OBJECT_IN_USE, SqlState::DATA_CORRUPTED, SqlState::INVALID_PARAMETER_VALUE];
 
 /// A node to which nothing happens is still run this often, so its timers fire up to this much late.
 const TICK: Duration = Duration::from_millis(10);
@@ -384,6 +384,10 @@ impl Cluster {
         }
     }
 
+    pub fn dir_of(&self, machine: usize) -> &Path {
+        &self.machines[machine - 1].dir
+    }
+
     pub fn voter_log(&self, machine: usize) -> PathBuf {
         self.voter_file(machine).with_file_name("voter.wal")
     }
@@ -471,6 +475,7 @@ impl Cluster {
             self.note(format_args!("n{machine} ends: {error}"));
             let is_expected = match error.state {
                 SqlState::OBJECT_IN_USE => self.has_clones,
+                SqlState::CATALOG_RECOVERED => true,
                 SqlState::INVALID_PARAMETER_VALUE => self.may_be_refused,
                 _ => self.may_halt,
             };

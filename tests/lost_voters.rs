@@ -1,0 +1,81 @@
+//! `shardline recover`, after all voters have been destroyed under load. The simulation has the harder cases.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use crate::harness::{Client, Cluster, eventually, shardline};
+
+async fn recover(cluster: &Cluster, number: usize, options: &[&str]) -> Result<String, String> {
+    let mut command = shardline();
+    let output =
+        command.args(["recover", "--data"]).arg(cluster.node(number).data).args(options).output().await.unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
+}
+
+#[tokio::test]
+async fn the_catalog_outlives_its_voters() {
+    const DUE_ROWS: u64 = 50;
+    const ON_VOTERS_ALONE: &str = "SELECT count(*) FROM (SELECT FROM shardline.shards JOIN shardline.nodes USING (node) \
+        WHERE shards.state = 'ready' GROUP BY shard HAVING bool_and(is_voter)) alone";
+    let cluster = Cluster::start_with(10, "--memory 128MiB --threads 1").await;
+    let client = cluster.connect(10).await;
+    client.run("CREATE TABLE old AS SELECT n FROM generate_series(1, 200000) n; CREATE TABLE new (n bigint)").await;
+    eventually("each shard has a replica on another node", async || client.row(ON_VOTERS_ALONE).await == "0").await;
+    let voters = client.rows("SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter ORDER BY 1").await;
+    let voters = Vec::from_iter(voters.iter().map(|number| number.parse::<usize>().unwrap()));
+    let others = Vec::from_iter((1..=10).filter(|number| !voters.contains(number)));
+    let (standby, client) = (others[0], cluster.connect(others[4]).await);
+
+    let acknowledged = AtomicU64::new(0);
+    let write = async {
+        while client.simple_query(&format!("INSERT INTO new VALUES ({})", acknowledged.load(SeqCst) + 1)).await.is_ok()
+        {
+            acknowledged.fetch_add(1, SeqCst);
+        }
+        std::future::pending().await
+    };
+    let destroy = async {
+        eventually("rows are written", async || acknowledged.load(SeqCst) >= DUE_ROWS).await;
+        let now = chrono::Utc::now().to_rfc3339_opts(chrono::SecondsFormat::Millis, true);
+        let is_later = |report: String| {
+            report.contains("0 of 40 shards")
+                && report.split("acknowledged before ").nth(1).is_some_and(|time| *time > *now)
+        };
+        eventually("the copy has them", async || recover(&cluster, standby, &[]).await.is_ok_and(is_later)).await;
+        assert!(recover(&cluster, standby, &["--confirm"]).await.unwrap_err().contains("another node is running"));
+        cluster.kill([standby]).await;
+        assert!(recover(&cluster, standby, &["--confirm"]).await.unwrap_err().contains("still listens"));
+        cluster.kill(voters.clone()).await;
+    };
+    tokio::select! {
+        () = write => {}
+        () = destroy => {}
+    }
+    voters.iter().for_each(|&voter| std::fs::remove_dir_all(cluster.node(voter).data).unwrap());
+    assert!(recover(&cluster, others[4], &["--confirm"]).await.is_err());
+    let listen = |number| cluster.node(number).listen;
+    let mut gone = shardline();
+    gone.args(["gone", &listen(voters[0]), "--node", &listen(others[4]), "--secret-file"])
+        .arg(cluster.dir().join("secret"));
+    assert!(String::from_utf8(gone.output().await.unwrap().stderr).unwrap().contains("shardline recover"));
+
+    recover(&cluster, standby, &["--confirm"]).await.unwrap();
+    cluster.launcher(&format!("restart --node n{standby}")).await;
+    for &number in &others {
+        let serves = async || match Client::connect(&cluster.node(number).dsn).await {
+            Ok(client) => client.simple_query("SELECT count(*) FROM old").await.is_ok(),
+            Err(_) => false,
+        };
+        eventually("the other nodes follow by themselves", serves).await;
+    }
+    let client = cluster.connect(others[4]).await;
+    assert_eq!(client.row("SELECT count(*), sum(n) FROM old").await, "200000|20000100000");
+    let is_a_prefix =
+        format!("SELECT count(*) = max(n) AND count(DISTINCT n) = max(n) AND max(n) >= {DUE_ROWS} FROM new");
+    assert_eq!(client.row(&is_a_prefix).await, "t");
+    client.run("CREATE TABLE later AS SELECT * FROM old JOIN new USING (n)").await;
+    eventually("it has five voters", async || {
+        client.row("SELECT count(*) FROM shardline.nodes WHERE is_voter").await == "5"
+    })
+    .await;
+}
