@@ -23,7 +23,7 @@ use crate::{
     branch::Branch,
     fragments,
     hold::HeldPart,
-    local_replicas,
+    laps, local_replicas,
     local_run::LocalRun,
     message::{Orders, Up},
     meter::Usage,
@@ -167,9 +167,9 @@ impl Attempt {
                     return Err(Error::internal("a stage did not read every split exactly once").with_detail(detail));
                 }
                 Up::Done(report) => {
-                    let Report { holds, written, exported, statistics, usage, late, .. } = *report;
+                    let Report { holds, written, exported, statistics, usage, late, laps, .. } = *report;
                     let (measurements, answer) = (self.note_holds(stage, holds)?, run.answer.lock().take());
-                    let profile = profile(&usage);
+                    let profile = Profile { finishes: laps::finishes(laps), ..profile(&usage) };
                     break Ended::Finished(Box::new(Finished {
                         measurements,
                         profile,
@@ -204,6 +204,7 @@ impl Attempt {
                     }
                 }
                 Up::Failed(error) => return Err(error),
+                Up::Timed(..) => return Err(Error::internal("a report was not unpacked")),
             }
         };
         self.past_runs.push(branch);

@@ -22,6 +22,7 @@ use crate::{
     ExecutorState,
     alarm::Polls,
     fragments,
+    laps::Stopwatch,
     local_run::LocalRun,
     message::{Down, Orders, Up},
     meter::Usage,
@@ -60,6 +61,7 @@ pub struct Branch {
     started: Instant,
     /// When they were done, if the stage ends on all owners.
     arrivals: Option<Arrivals>,
+    stopwatch: Option<Stopwatch>,
 }
 
 /// This node's own part of a run that has not been stopped. It may have ended.
@@ -112,6 +114,7 @@ impl Branch {
             keeps_little: false,
             started: Instant::now(),
             arrivals: ends_everywhere.then(Arrivals::default),
+            stopwatch: Stopwatch::start(&run, &orders.stage),
         };
         for (sender, receiver, part) in children {
             let (child, node) = (branch.nodes[part.start], (!is_root).then(|| branch.participant.node.clone()));
@@ -140,6 +143,7 @@ impl Branch {
     pub async fn stop(&mut self) -> Result<()> {
         let running = self.running.take().ok_or_else(|| Error::internal("a run was stopped twice"))?;
         let stopped = Up::Stopped(Box::new(running.discard()));
+        self.stopwatch = None;
         self.events.push(stream::iter([(self.participant.me(), Ok(stopped))]).boxed());
         (self.report, self.unfinished) = (Report::default(), self.children.len() + 1);
         for child in 0..self.children.len() {
@@ -199,6 +203,7 @@ impl Branch {
             let took = self.started.elapsed();
             match up? {
                 Up::Failed(error) => return Err(error),
+                Up::Timed(..) => return Err(Error::internal("a report was not unpacked")),
                 // These crossed the order to stop.
                 Up::Sent(..) | Up::Done(_) | Up::Readings(_) if self.running.is_none() => {}
                 Up::Slow(pace) if self.slow.passes_on(pace, self.participant.pace()) => return Ok(Up::Slow(pace)),
@@ -220,6 +225,8 @@ impl Branch {
                 Up::Sent(exchange, sent) => {
                     if part != self.participant.me() {
                         *self.piggybacked_bytes.entry(exchange).or_default() += sent.piggybacked_bytes() as u64;
+                    } else if let Some(stopwatch) = &self.stopwatch {
+                        stopwatch.sent(exchange, &mut self.report.laps);
                     }
                     let tally = self.tally(exchange)?;
                     tally.sent.merge(sent);
@@ -232,6 +239,9 @@ impl Branch {
                     let child = self.children.iter().find(|(_, nodes)| self.nodes[nodes.start] == part);
                     if let Some((sender, _)) = child.filter(|_| !report.keeps_much) {
                         sender.close_without_hurry();
+                    }
+                    if let Some(stopwatch) = self.stopwatch.take_if(|_| part == self.participant.me()) {
+                        stopwatch.done(&mut self.report.laps);
                     }
                     self.report.merge(*report);
                     self.arrivals.iter_mut().for_each(|arrivals| arrivals.add(part, took));
@@ -328,6 +338,9 @@ fn hear(child: NodeId, receiver: Receiver, roaming_on: Option<Arc<ExecutorState>
             Some(node) => tree::decode(node, &message).await?,
             None => model::decode(&message)?,
         };
+        if let Up::Timed(report, laps) = up {
+            up = Up::Done(Box::new(Report { laps, ..*report }));
+        }
         match &mut up {
             Up::Done(report) => report.usage.control_bytes += heard_bytes,
             Up::Stopped(usage) => usage.control_bytes += heard_bytes,

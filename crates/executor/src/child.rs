@@ -105,7 +105,7 @@ async fn relay(
     let branch = branch.insert(Branch::start(run, Arc::new(orders), subtree));
     loop {
         tokio::select! {
-            up = branch.next() => to_parent.send(model::encode(&up?)).await?,
+            up = branch.next() => to_parent.send(up?.encode()).await?,
             down = from_parent.recv() => {
                 let Some(down) = down? else { return Ok(()) };
                 obey(node, branch, model::decode(&down)?).await?

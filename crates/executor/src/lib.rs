@@ -12,6 +12,7 @@ mod fetch;
 mod fragments;
 mod hold;
 pub mod kept;
+mod laps;
 mod load;
 mod local_replicas;
 mod local_run;

@@ -17,7 +17,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{alarm::Overrun, meter::Usage, report::Report, straggler::Pace};
+use crate::{alarm::Overrun, laps::Laps, meter::Usage, report::Report, straggler::Pace};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
@@ -59,6 +59,20 @@ pub enum Up {
     Slow(Pace),
     /// Of the child alone.
     Pace(Pace),
+    /// How a `Done` travels whose report has laps. It came with `ClusterVersion::V8`.
+    Timed(Box<Report>, Laps),
+}
+
+impl Up {
+    pub fn encode(self) -> Bytes {
+        match self {
+            Self::Done(mut report) if !report.laps.is_empty() => {
+                let laps = std::mem::take(&mut report.laps);
+                model::encode(&Self::Timed(report, laps))
+            }
+            other => model::encode(&other),
+        }
+    }
 }
 
 /// What holds for all stages of an attempt.

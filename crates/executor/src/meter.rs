@@ -222,6 +222,7 @@ impl Usage {
             control_bytes: self.control_bytes,
             spilled_bytes: self.spilled_bytes,
             elapsed,
+            finishes: Vec::new(),
         }
     }
 }

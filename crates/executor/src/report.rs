@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use shards::Written;
 use statistics::Collector;
 
-use crate::{hold::HeldPart, meter::Usage};
+use crate::{hold::HeldPart, laps::Laps, meter::Usage};
 
 /// What some nodes did in a run that they finished. Reports merge on their way up the tree, so no node reads more than a few.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,6 +20,9 @@ pub struct Report {
     pub late: BTreeSet<NodeId>,
     /// Some node keeps so much memory for the attempt that it must hear of its end at once.
     pub keeps_much: bool,
+    /// They travel beside the report, in `Up::Timed`.
+    #[serde(skip)]
+    pub laps: Laps,
 }
 
 /// The fragments that ran to their end, and the splits that they answered for.
@@ -63,5 +66,6 @@ impl Report {
         self.usage.merge(other.usage);
         self.late.extend(other.late);
         self.keeps_much |= other.keeps_much;
+        other.laps.into_iter().for_each(|(part, laps)| self.laps.entry(part).or_default().extend(laps));
     }
 }

@@ -16,6 +16,7 @@ pub mod enums;
 mod error;
 mod expr;
 pub mod files;
+pub mod finish;
 pub mod foreign_keys;
 pub mod form;
 pub mod format;

@@ -12,6 +12,7 @@ use crate::{
     AggregateCall, Assignment, Column, ColumnStats, ExchangeId, Expr, HeldId, NodeId, RunId, SortKey, SplitId, TableId,
     Value, Version,
     files::{Export, FileSet},
+    finish::Finish,
     kept::{Frames, Kept, LayerId},
     logical::{JoinKind, Series, Unnest, Window},
 };
@@ -524,6 +525,8 @@ pub struct Profile {
     pub control_bytes: u64,
     pub spilled_bytes: u64,
     pub elapsed: Duration,
+    /// Only under EXPLAIN ANALYZE, and only of runs that finished.
+    pub finishes: Vec<Finish>,
 }
 
 impl Profile {

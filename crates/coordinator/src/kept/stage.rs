@@ -10,6 +10,7 @@ use executor::{Finished, Judge, kept::OPERATORS_ABOVE};
 use model::{
     Assignment, Error, Result, SplitId,
     alarm::{Alarm, Reading},
+    finish::Finish,
     kept::LayerId,
     plan::{Hold, Job, Measurement, Nodes, OperatorProfile, Plan, Profile, Sink, Stage},
 };
@@ -31,6 +32,7 @@ const DECODED_BYTES_PER_BYTE: u64 = 4;
 pub struct Steps {
     /// The first is under way.
     left: VecDeque<Step>,
+    ended_steps: u32,
     /// The splits that its finished waves have read.
     done: BTreeSet<SplitId>,
     /// What the finished runs have made and used. Its profile has the stage's own operators.
@@ -50,6 +52,7 @@ impl Steps {
         Self {
             all_rows: steps.iter().map(|step| step.rows).sum(),
             left: steps.into(),
+            ended_steps: 0,
             done: BTreeSet::new(),
             outcome: Finished { profile, ..Finished::default() },
             is_complete: vec![false; operators],
@@ -177,6 +180,7 @@ impl Steps {
         let origins = self.left.pop_front().into_iter().flat_map(|step| step.origins);
         origins.filter(|it| it.is_counted).for_each(|it| self.is_complete[it.operator] = true);
         self.done.clear();
+        self.ended_steps += 1;
     }
 
     /// For each operator of the job that runs the step under way.
@@ -203,6 +207,8 @@ impl Steps {
                 total.micros = profile.elapsed.as_micros() as u64 + own.micros;
             }
         }
+        let step = self.ended_steps + 1;
+        run.finishes.iter().for_each(|&finish| Finish { step, ..finish }.add_to(&mut profile.finishes));
         add_overheads(profile, run);
     }
 

@@ -11,7 +11,7 @@ use model::{
 
 use crate::{
     Context, Technique, Techniques,
-    report::hindsight,
+    report::{finish, hindsight},
     search::{
         candidate::{Candidate, Checkpoint, Origin, Step},
         partitioning::{Partitioning, Place},
@@ -101,6 +101,7 @@ impl<'a> Explainer<'a> {
             if round.is_last() {
                 self.tree(&round.plan, 1, round.plan.nodes(), &mut actual);
             }
+            self.lines.extend(profile.finishes.iter().map(|it| finish::line(it, self.node_name)));
             self.lines.extend(self.stop(round).map(|cause| format!("  Stopped: {cause}")));
             if let Some(next) = rounds.get(at + 1) {
                 self.changes(round, next);
@@ -467,7 +468,7 @@ fn found(measurement: &Measurement) -> String {
     }
 }
 
-fn time(time: Duration) -> String {
+pub fn time(time: Duration) -> String {
     format!("{:.1} ms", time.as_secs_f64() * 1e3)
 }
 
