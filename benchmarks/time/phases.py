@@ -116,10 +116,15 @@ def expect(file: str) -> None:
     import duckdb
 
     database = duckdb.connect(file, read_only=True)
-    for view, rows in [*((table, rows) for table, (rows, _) in LARGE.items()), ("rebuilt", JOIN)]:
-        database.execute(f"CREATE TEMP VIEW {view} AS {rows}")
     with phase("expected") as record:
-        record["checksum"] = [str(value) for value in database.execute(CHECKSUM).fetchall()[0]]
+        sums = []
+        # One copy of the facts at a time, since DuckDB would spill the join of all.
+        for copy in range(10):
+            for table, (rows, key) in LARGE.items():
+                part = rows.replace("(0, 9)", f"({copy}, {copy})") if key == "order_id" else rows
+                database.execute(f"CREATE OR REPLACE TEMP VIEW {table} AS {part}")
+            sums.append(database.execute(f"WITH rebuilt AS ({JOIN}) {CHECKSUM}").fetchall()[0])
+        record["checksum"] = [str(sum(column)) for column in zip(*sums, strict=True)]
 
 
 if __name__ == "__main__":
