@@ -84,3 +84,22 @@ async fn calendars_self_joins_and_alternatives_are_estimated_within_a_factor_of_
         assert!((0.2..5.0).contains(&(expected / rows)), "{sql}: {expected} were expected, and there are {rows}");
     }
 }
+
+#[tokio::test]
+async fn explain_analyze_tells_when_the_nodes_finished() {
+    let (_cluster, client) = clicks().await;
+    let sql = "SELECT sum(a.k + b.k) FROM clicks a JOIN clicks b ON a.k = b.id";
+    client.run("SET shardline.join_strategy = shuffle").await;
+    let parts = ["Sent to exchange 2: ", "Sent to exchange 1: ", "Finished: "];
+    for (keep_work, parts) in [("off", &parts[..]), ("always", &["Finished in step 1"])] {
+        client.run(&format!("SET shardline.keep_work = {keep_work}")).await;
+        let story = explain(&client, sql).await;
+        for part in parts {
+            let line = story.lines().rfind(|line| line.trim_start().starts_with(part)).expect(&story);
+            let millis = |rest: &str| rest.split(' ').next().unwrap().parse::<f64>().unwrap();
+            let times = Vec::from_iter(line.split(" at ").skip(1).map(millis));
+            assert!(times.len() == 3 && times.is_sorted(), "{story}");
+            assert!(line.contains("half of 6 at") && line.contains("; the last, n"), "{story}");
+        }
+    }
+}
