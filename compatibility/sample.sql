@@ -173,6 +173,8 @@ GRANT READ ON LOCATION lake TO first
 
 ALTER LOCATION bucket (endpoint 'http://127.0.0.1:9', access_key_id 'second', secret_access_key 'second', session_token 'second')
 
+CREATE SUBSCRIPTION shop CONNECTION 'host=127.0.0.1 port=9 user=sample password=sample' PUBLICATION shop WITH (connect = false)
+
 CREATE TABLE collated AS SELECT 1 AS id, 'é' COLLATE "C" AS word
 
 ALTER TABLE events_2023 ENABLE ROW LEVEL SECURITY;

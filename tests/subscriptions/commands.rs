@@ -109,7 +109,13 @@ async fn a_password_shows_nowhere_and_a_backup_has_the_tables_but_not_the_subscr
     tool(cluster, &["restore", "saved"]).await.unwrap();
     assert_eq!(ours.row("SELECT sum(id), (SELECT count(*) FROM shardline.subscriptions) FROM t").await, "5|0");
 
-    ours.run(&create("", "p WITH (enabled = false)")).await;
+    ours.run(&create("", "p WITH (connect = false)")).await;
+    theirs.run("SELECT pg_create_logical_replication_slot('s', 'pgoutput')").await;
+    ours.run("TRUNCATE t; ALTER SUBSCRIPTION s ENABLE").await;
+    pair.stops_with("has not listed its tables").await;
+    ours.run("ALTER SUBSCRIPTION s REFRESH PUBLICATION").await;
+    pair.agree_on("SELECT * FROM t").await;
+    ours.run("ALTER SUBSCRIPTION s DISABLE").await;
     source.server.stop("fast").unwrap();
     assert_eq!(ours.state("DROP SUBSCRIPTION s").await, "08006");
     ours.run("ALTER SUBSCRIPTION s SET (slot_name = NONE)").await;

@@ -26,8 +26,9 @@ pub struct Subscription {
     /// Rises with each `Alter`, which fences whoever applies changes under the old definition.
     pub generation: u64,
     pub source: SourceAddress,
-    /// The source's system identifier. A position means nothing in another system's log.
-    pub system: u64,
+    /// The source's system identifier. A position means nothing in another system's log. None until the first
+    /// refresh, if it was made without connecting.
+    pub system: Option<u64>,
     pub publications: Vec<String>,
     pub slot: Option<String>,
     pub is_enabled: bool,
@@ -95,6 +96,8 @@ pub enum SubscriptionAlteration {
         tables: Vec<SubscribedTable>,
         at: Lsn,
     },
+    /// The source's system, and the position of the slot. It is passed over unless this is the first contact.
+    Meet(u64, Lsn),
 }
 
 impl SubscriptionChange {
@@ -117,6 +120,9 @@ impl SubscriptionChange {
         match &self.action {
             SubscriptionAction::Create(..) => {}
             SubscriptionAction::Drop => return Ok(None),
+            SubscriptionAction::Alter(SubscriptionAlteration::Meet(system, at)) if subscription.system.is_none() => {
+                (Arc::make_mut(&mut subscription).system, position) = (Some(*system), *at)
+            }
             SubscriptionAction::Alter(alteration) => Arc::make_mut(&mut subscription).alter(alteration)?,
             SubscriptionAction::Advance { generation, from, to, tables } => {
                 if (*generation, *from) != (subscription.generation, position) || to <= from {
@@ -147,6 +153,7 @@ impl Subscription {
             SubscriptionAlteration::Slot(slot) => {
                 (self.slot, self.is_enabled) = (slot.clone(), self.is_enabled && slot.is_some())
             }
+            SubscriptionAlteration::Meet(..) => {}
             SubscriptionAlteration::Skip(skipped) => self.skipped = *skipped,
             SubscriptionAlteration::Refresh { tables, at } => {
                 let old = std::mem::replace(&mut self.tables, tables.clone());
@@ -202,7 +209,7 @@ mod tests {
             id: 7,
             generation: 0,
             source: SourceAddress { settings: String::new(), sealed_password: None },
-            system: 1,
+            system: Some(1),
             publications: vec![],
             slot: Some("s".into()),
             is_enabled: true,

@@ -52,6 +52,10 @@ pub async fn perform(run: &mut Run, transaction: &mut Transaction, command: Subs
         },
         SubscriptionVerb::Refresh { copies_data } => {
             let mut source = connect(run, &Address::opened(&old.source)?, old.id).await?;
+            if let (None, Some(slot)) = (old.system, &old.slot) {
+                let met = SubscriptionAlteration::Meet(source.identify().await?.0, existing(&mut source, slot).await?);
+                transaction.change(change(name.clone(), old.id, SubscriptionAction::Alter(met)));
+            }
             // A table that changes between the two is then in the list as it is after the change.
             let at = source.log_end(&old).await?;
             SubscriptionAlteration::Refresh {
@@ -72,30 +76,29 @@ async fn create(run: &Run, name: String, new: &NewSubscription) -> Result<()> {
             .with_hint("Finish the upgrade first."));
     }
     let (address, id, slot) = (Address::parse(&new.connection.0)?, rand::random(), &new.slot);
-    let (sealed, mut source) = (address.sealed()?, connect(run, &address, id).await?);
-    let (system, refreshed_at) = source.identify().await?;
-    let subscription = Subscription {
+    let mut subscription = Subscription {
         id,
         generation: 0,
-        source: sealed,
-        system,
+        source: address.sealed()?,
+        system: None,
         publications: new.publications.clone(),
         slot: Some(slot.clone()),
         is_enabled: new.is_enabled,
-        tables: list(run, &mut source, &new.publications, new.copies_data).await?,
-        refreshed_at,
+        tables: Vec::new(),
+        refreshed_at: Lsn(0),
         skipped: None,
     };
-    let creation = |position| change(name.clone(), id, SubscriptionAction::Create(subscription.clone(), position));
-    run.view.snapshot.with_uncommitted(&[creation(Lsn(0))])?;
-    let position = match new.creates_slot {
-        true => source.create_slot(slot).await?,
-        false => source.confirmed_by(slot).await?.ok_or_else(|| {
-            let message = format!("the source's database has no replication slot \"{slot}\" that uses pgoutput");
-            Error::new(SqlState::UNDEFINED_OBJECT, message)
-        })?,
-    };
-    let committed = commit(run, creation(position)).await;
+    let creation = |it: &Subscription, at| change(name.clone(), id, SubscriptionAction::Create(it.clone(), at));
+    if !new.connects {
+        return commit(run, creation(&subscription, Lsn(0))).await;
+    }
+    let mut source = connect(run, &address, id).await?;
+    (subscription.system, subscription.refreshed_at) =
+        source.identify().await.map(|(system, end)| (Some(system), end))?;
+    subscription.tables = list(run, &mut source, &new.publications, new.copies_data).await?;
+    run.view.snapshot.with_uncommitted(&[creation(&subscription, Lsn(0))])?;
+    let position = if new.creates_slot { source.create_slot(slot).await? } else { existing(&mut source, slot).await? };
+    let committed = commit(run, creation(&subscription, position)).await;
     // A slot that nobody reads fills the source's disk.
     if new.creates_slot
         && let Err(error) = &committed
@@ -135,6 +138,14 @@ async fn remove(run: &Run, name: String, old: &Subscription) -> Result<()> {
         drop_slot(slot).await.map_err(|error: Error| error.with_hint(hint))?;
     }
     commit(run, change(name, old.id, SubscriptionAction::Drop)).await
+}
+
+/// The position of a slot that somebody else has made.
+async fn existing(source: &mut Connection, slot: &str) -> Result<Lsn> {
+    source.confirmed_by(slot).await?.ok_or_else(|| {
+        let message = format!("the source's database has no replication slot \"{slot}\" that uses pgoutput");
+        Error::new(SqlState::UNDEFINED_OBJECT, message)
+    })
 }
 
 async fn connect(run: &Run, address: &Address, id: u64) -> Result<Connection> {

@@ -48,7 +48,7 @@ pub fn check_followed(known: &SubscribedTable, now: &Relation, ours: &[TableColu
             None => "was dropped".into(),
             Some(new) => match oids::type_of(new.type_oid, new.type_modifier) {
                 Some(ty) if own == Some(ty) => continue,
-                Some(ty) => format!("now has type {ty}"),
+                Some(ty) => format!("now has type {}", sql::declaration(ty)),
                 None => "now has another type".into(),
             },
         };

@@ -14,8 +14,8 @@ const FORMS: &str = "Write CREATE SUBSCRIPTION name CONNECTION 'text' PUBLICATIO
     or ALTER SUBSCRIPTION name with ENABLE, DISABLE, CONNECTION 'text', REFRESH PUBLICATION, SET (slot_name = ..) or SKIP (lsn = ..).";
 
 /// PostgreSQL's switches that we have only in one position.
-const FIXED: [(&str, bool); 5] =
-    [("connect", true), ("binary", false), ("streaming", false), ("two_phase", false), ("disable_on_error", false)];
+const FIXED: [(&str, bool); 4] =
+    [("binary", false), ("streaming", false), ("two_phase", false), ("disable_on_error", false)];
 
 #[derive(Clone, Debug)]
 pub struct SubscriptionCommand {
@@ -39,6 +39,8 @@ pub struct NewSubscription {
     pub connection: ConnectionString,
     pub publications: Vec<String>,
     pub slot: String,
+    /// If not, the rest is off too, and the first refresh finds the tables and the slot.
+    pub connects: bool,
     pub creates_slot: bool,
     pub copies_data: bool,
     pub is_enabled: bool,
@@ -85,18 +87,17 @@ impl Reader<'_> {
         self.expect("connection")?;
         let connection = self.connection_string()?;
         self.expect("publication")?;
-        let (publications, slot) = (self.list(Self::word)?, name.into());
-        let mut new =
-            NewSubscription { connection, publications, slot, creates_slot: true, copies_data: true, is_enabled: true };
+        let (publications, mut slot) = (self.list(Self::word)?, name.into());
+        let (mut connects, [mut creates_slot, mut copies_data, mut is_enabled]) = (true, [None; 3]);
         for (option, value) in if self.eat("with") { self.subscription_options()? } else { Vec::new() } {
             let is_on = || switch(&option, value.as_deref());
             match (option.as_str(), FIXED.iter().find(|(fixed, _)| *fixed == option)) {
-                ("create_slot", _) => new.creates_slot = is_on()?,
-                ("copy_data", _) => new.copies_data = is_on()?,
-                ("enabled", _) => new.is_enabled = is_on()?,
+                ("connect", _) => connects = is_on()?,
+                ("create_slot", _) => creates_slot = Some(is_on()?),
+                ("copy_data", _) => copies_data = Some(is_on()?),
+                ("enabled", _) => is_enabled = Some(is_on()?),
                 ("slot_name", _) => {
-                    new.slot =
-                        unless_none(value).ok_or_else(|| Error::unsupported("a new subscription without a slot"))?
+                    slot = unless_none(value).ok_or_else(|| Error::unsupported("a new subscription without a slot"))?
                 }
                 // Every commit is durable, which each of its values allows.
                 ("synchronous_commit", _) => {}
@@ -105,6 +106,15 @@ impl Reader<'_> {
                 (_, None) => return Err(unrecognized(&option)),
             }
         }
+        let given = [creates_slot, copies_data, is_enabled];
+        if !connects && given.contains(&Some(true)) {
+            return Err(Error::new(
+                SqlState::SYNTAX_ERROR,
+                "connect = false rules out create_slot, copy_data and enabled",
+            ));
+        }
+        let [creates_slot, copies_data, is_enabled] = given.map(|given| given.unwrap_or(connects));
+        let new = NewSubscription { connection, publications, slot, connects, creates_slot, copies_data, is_enabled };
         Ok(SubscriptionVerb::Create(new))
     }
 

@@ -80,6 +80,13 @@ impl Applier {
             (Subscription::clone(&subscription), position, false);
         let slot =
             subscription.slot.as_deref().ok_or_else(|| Error::internal("an enabled subscription has no slot"))?;
+        if subscription.system.is_none() {
+            return Err(Error::new(
+                SqlState::NOT_IN_PREREQUISITE_STATE,
+                "the subscription has not listed its tables yet",
+            )
+            .with_hint("Run ALTER SUBSCRIPTION .. REFRESH PUBLICATION."));
+        }
         let mut control = self.connect().await?;
         control.check_slot(&subscription, slot, position).await?;
 
@@ -159,6 +166,8 @@ impl Applier {
             if transactions > 1 && earlier.is_none_or(|(most, _)| transactions <= most) {
                 return Duration::ZERO;
             }
+        }
+        if !passes && transactions == 1 {
             let place = error.context.iter().map(|context| format!("{context}, ")).collect::<String>();
             error = error.with_context(format!("{place}in the source's transaction that finished at {last}"));
         }

@@ -33,7 +33,7 @@ impl Connection {
     /// As `identify`, for the source that the subscription was made for.
     pub async fn log_end(&mut self, subscription: &Subscription) -> Result<Lsn> {
         match self.identify().await? {
-            (system, end) if system == subscription.system => Ok(end),
+            (system, end) if subscription.system.is_none_or(|known| known == system) => Ok(end),
             _ => Err(unfit("the source is another database system than the one that the subscription was made for")),
         }
     }

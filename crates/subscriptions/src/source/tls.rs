@@ -23,6 +23,9 @@ use super::{
     connection::lost,
 };
 
+/// Several times the list of a whole operating system.
+const MAX_AUTHORITIES_BYTES: u64 = 1 << 20;
+
 /// Also gives the hash of the certificate to which SCRAM can be bound.
 pub async fn handshake(address: &Address, socket: TcpStream) -> Result<(TlsStream<TcpStream>, Option<Vec<u8>>)> {
     let (mode, provider) = (address.ssl_mode()?, transport::crypto_provider());
@@ -46,11 +49,15 @@ pub async fn handshake(address: &Address, socket: TcpStream) -> Result<(TlsStrea
 fn authorities(file: Option<String>) -> Result<RootCertStore> {
     let certificates = match file {
         None => rustls_native_certs::load_native_certs().certs,
-        // The library's error may quote a line of the file.
-        Some(file) => CertificateDer::pem_file_iter(&file).and_then(Iterator::collect).map_err(|_| {
-            Error::new(SqlState::UNDEFINED_FILE, format!("cannot read certificates from {file}"))
-                .with_hint("Every node needs this file.")
-        })?,
+        Some(file) => {
+            let is_fit = std::fs::metadata(&file).is_ok_and(|it| it.is_file() && it.len() <= MAX_AUTHORITIES_BYTES);
+            // The library's error may quote a line of the file.
+            let read = || CertificateDer::pem_file_iter(&file).and_then(Iterator::collect).ok();
+            is_fit.then(read).flatten().ok_or_else(|| {
+                Error::new(SqlState::UNDEFINED_FILE, format!("cannot read certificates from {file}"))
+                    .with_hint("Every node needs this file.")
+            })?
+        }
     };
     let mut roots = RootCertStore::empty();
     roots.add_parsable_certificates(certificates);
