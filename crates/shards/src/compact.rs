@@ -14,7 +14,7 @@ use model::{
     hash::remix,
 };
 use storage::{RowSet, row_ids};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::{
     Shards, Written,
@@ -26,7 +26,7 @@ use crate::{
     piece::{request_for, stored_columns},
     place::FileId,
     repair::is_lost,
-    runs::{JOB_SEGMENTS, first_run, mergeable},
+    runs::{JOB_SEGMENTS, first_run, mergeable, mergeable_after_load},
     throttle::Pace,
 };
 
@@ -107,7 +107,7 @@ impl Shards {
         let (mut tidy, mut idle_at, mut absent) = (Tidy::new(), None, Absent::default());
         loop {
             let rest = REST.max(REST_PER_NODE * self.0.catalog.latest().members().len() as u32);
-            sleep(rest.mul_f64(rand::random_range(0.5..1.5))).await;
+            self.0.running.rest(rest.mul_f64(rand::random_range(0.5..1.5))).await;
             let tables = self.0.catalog.latest();
             if idle_at == Some(tables.version()) && !absent.may_pass() || !tables.has_stored_map() {
                 continue;
@@ -178,10 +178,10 @@ impl Shards {
         pace: Pace,
         account: &Account,
     ) -> Result<()> {
-        let (catalog, is_loading) = (&self.0.catalog, self.0.running.has_any());
-        // The other loads are about to add their segments, and the rows would be merged again with those.
-        let least_bytes = if self.0.running.has_parallel_load_into(table.id) { 0 } else { PATIENT_BYTES };
-        jobs.retain(|(_, job)| !(is_loading && job.can_wait(least_bytes)));
+        let catalog = &self.0.catalog;
+        if let Some(least_bytes) = self.least_bytes_put_off(table.id, &jobs) {
+            jobs.retain(|(_, job)| !job.can_wait(least_bytes));
+        }
         jobs.retain(|(_, job)| job.bytes() < PATIENT_BYTES || self.0.waste.bytes() < WASTED_BYTES);
         if jobs.is_empty() || !account.governor().admits() {
             return Ok(());
@@ -214,6 +214,18 @@ impl Shards {
         let bytes = written.segments.iter().map(|segment| segment.bytes).sum();
         let committed = self.commit(&intent, latest.version(), vec![(table.clone(), written)], removals).await;
         committed.inspect_err(|_| self.0.waste.add(bytes)).and(outcome)
+    }
+
+    /// From what size on merges wait for the loads on this node, if any do.
+    fn least_bytes_put_off(&self, table: TableId, jobs: &[(&Shard, Job)]) -> Option<u64> {
+        let running = &self.0.running;
+        let is_among_them = |intent| jobs.iter().flat_map(|(_, job)| &job.segments).any(|it| it.id.intent == intent);
+        // The other loads are about to add their segments, and the rows would be merged again with those.
+        if running.has_parallel_load_into(table) || !running.about_to_commit(table).into_iter().all(is_among_them) {
+            return Some(0);
+        }
+        // Until a parallel load's segments are merged, every query opens them all (journal 3020).
+        (running.has_any() && !running.has_just_loaded(table)).then_some(PATIENT_BYTES)
     }
 
     fn may_compact(&self, snapshot: &Snapshot, shard: &Shard, absent: &Absent) -> bool {
@@ -304,7 +316,8 @@ impl Shards {
         if let Some(part) = window.iter().find(|segment| segment.is_part()) {
             return Ok(std::slice::from_ref(part));
         }
-        let small = mergeable(window, table.columns.len());
+        let find = if self.0.running.has_just_loaded(table.id) { mergeable_after_load } else { mergeable };
+        let small = find(window, table.columns.len());
         if !small.is_empty() || vectors.is_empty() {
             return Ok(small);
         }

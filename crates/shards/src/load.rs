@@ -34,7 +34,7 @@ pub(crate) struct Load<'a> {
     snapshot: &'a Arc<Snapshot>,
     pub table: Arc<Table>,
     pub origin: Origin,
-    intent: IntentId,
+    pub intent: IntentId,
     /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
     starts: Vec<u64>,
     pieces: BTreeMap<Slot, Piece>,

@@ -21,6 +21,17 @@ const JOB_ROWS: u64 = 4 << 20;
 
 /// The first run of `segments` that should become one, which is empty if there is none.
 pub(crate) fn mergeable(segments: &[Segment], columns: usize) -> &[Segment] {
+    first_worth_it(segments, columns, |run| {
+        run.iter().filter(|segment| segment.bytes < TINY_BYTES).count() >= TINY_SEGMENTS || run.len() >= SMALL_SEGMENTS
+    })
+}
+
+/// The same once a parallel load has ended. No further segments are expected, so waiting for more would leave these for good.
+pub(crate) fn mergeable_after_load(segments: &[Segment], columns: usize) -> &[Segment] {
+    first_worth_it(segments, columns, |run| run.len() > 1)
+}
+
+fn first_worth_it(segments: &[Segment], columns: usize, is_worth_it: impl Fn(&[Segment]) -> bool) -> &[Segment] {
     // A segment that has reached any of the writer's limits is large. So a merge leaves at most one small one, and merging ends.
     let is_large = |segment: &Segment| {
         segment.bytes >= LARGE_BYTES
@@ -36,8 +47,7 @@ pub(crate) fn mergeable(segments: &[Segment], columns: usize) -> &[Segment] {
         {
             (run, bytes) = (rest, bytes - first.bytes);
         }
-        let tiny = run.iter().filter(|segment| segment.bytes < TINY_BYTES).count();
-        if tiny >= TINY_SEGMENTS || run.len() >= SMALL_SEGMENTS {
+        if is_worth_it(run) {
             return one_job(run);
         }
     }

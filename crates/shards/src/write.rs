@@ -68,7 +68,7 @@ impl Shards {
     }
 
     pub(crate) async fn fill_alone(&self, mut load: Load<'_>, mut input: Batches) -> Result<Written> {
-        let _listed = self.0.running.list(load.table.id, load.origin);
+        let _listed = self.0.running.list(load.table.id, load.origin).of_intent(load.intent);
         while let Some(batch) = input.try_next().await? {
             load.push(&batch).await?;
             tokio::task::yield_now().await;

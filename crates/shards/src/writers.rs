@@ -57,7 +57,7 @@ impl Shards {
         }
 
         let mut input = in_order(table, input, account);
-        let (starts, _listed) = (starts(snapshot), self.0.running.list(table.id, origin));
+        let (starts, _listed) = (starts(snapshot), self.0.running.list(table.id, origin).of_intent(intent));
         let encoders = Arc::new(Encoders::new(table, origin, account, most_tasks));
         let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
         loop {

@@ -73,6 +73,36 @@ async fn they_are_merged_once_all_have_ended_and_in_the_order_of_their_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn however_few_they_are_merged_when_they_end_even_beside_the_loads_of_other_tables() {
+    let cluster = Cluster::start(3, hashed()).await;
+    let other = model::TableId(cluster.table.id.0 + 1);
+    let list_others = |shards: &Shards| [(); LOADS as usize].map(|()| shards.0.running.list(other, Origin::Client));
+    let _others = Vec::from_iter(cluster.nodes.iter().flat_map(list_others));
+    let mut writes = Vec::new();
+    for load in [2, 0, 1] {
+        writes.push(cluster.write(0, rows(load * LOAD_ROWS..(load + 1) * LOAD_ROWS, 1)).await.unwrap());
+    }
+    let end = |intent: &Intent| {
+        for shards in &cluster.nodes {
+            drop(shards.0.running.list(cluster.table.id, Origin::Client).of_intent(intent.id()));
+        }
+    };
+    let segments = async || cluster.nodes[0].0.catalog.pin().await.unwrap().snapshot().size(cluster.table.id).segments;
+    let last = writes.pop().unwrap();
+    let shards = last.1.segments.len() as u64;
+    for write in writes {
+        end(&write.0);
+        cluster.commit(0, write).await;
+    }
+    end(&last.0);
+    cluster.commit(0, last).await;
+    assert_eq!(segments().await, 3 * shards);
+    cluster.merge_all().await;
+    assert_eq!(segments().await, shards);
+    cluster.assert_holds(0, 0..3 * LOAD_ROWS).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_sweep_takes_the_packs_of_a_load_that_was_given_up() {
     let cluster = Cluster::start(3, hashed()).await;
     let _running = cluster.list_loads();
