@@ -34,6 +34,9 @@ const PACK_BYTES: u64 = 64 << 20;
 /// Each takes about 200 bytes of memory. Further segments get files of their own.
 const MOST_RECORDS: usize = 8192;
 
+/// So many packs stay open for scans. A small node has no more, and a large one has segments that are worth an opening.
+const OPEN_PACKS: usize = 4;
+
 const BLOCK_BYTES: u64 = 4096;
 
 /// A checksum of the rest, the segment's length, and its name followed by zeros. Numbers have 8 bytes, lowest first.
@@ -59,6 +62,8 @@ struct State {
     /// The pack for the next append.
     last: Option<Pack>,
     next_number: u64,
+    /// The packs that scans have opened last, the latest first.
+    scanned: Vec<(Arc<Path>, Arc<StoredFile>)>,
 }
 
 #[derive(Clone)]
@@ -84,6 +89,20 @@ impl Record {
 
     fn end(&self) -> u64 {
         self.segment_start() + self.bytes
+    }
+}
+
+impl State {
+    /// Returns the files that are to be closed. A deleted pack is never kept, since its room would not come back.
+    fn keep_open(&mut self, pack: &Arc<Path>, file: StoredFile) -> Vec<(Arc<Path>, Arc<StoredFile>)> {
+        if self.uses.contains_key(pack) {
+            self.scanned.insert(0, (pack.clone(), file.into()));
+        }
+        self.scanned.split_off(self.scanned.len().min(OPEN_PACKS))
+    }
+
+    fn stop_scanning(&mut self, pack: &Path) -> Vec<(Arc<Path>, Arc<StoredFile>)> {
+        self.scanned.extract_if(.., |(open, _)| **open == *pack).collect()
     }
 }
 
@@ -223,6 +242,24 @@ impl Packs {
         }
     }
 
+    /// As `open_segment`, but a pack stays open for the next scans. Walking its path takes longer than reading a small
+    /// segment from the column cache (journal 3022).
+    pub fn open_for_scan(&self, path: &Path) -> Result<StoredFile> {
+        let Some(record) = self.record(path) else { return self.open_segment(path) };
+        let is_its_pack = |(pack, _): &&(Arc<Path>, _)| Arc::ptr_eq(pack, &record.pack) || *pack == record.pack;
+        let open = self.state.read().scanned.iter().find(is_its_pack).map(|(_, file)| file.clone());
+        let file = match open.and_then(|open| open.shared()) {
+            Some(file) => file,
+            None => {
+                let _closed_without_the_lock = self.state.write().stop_scanning(&record.pack);
+                let file = open_file(&record.pack)?;
+                let _closed_without_the_lock = file.shared().map(|it| self.state.write().keep_open(&record.pack, it));
+                file
+            }
+        };
+        Ok(file.part(record.segment_start(), record.bytes))
+    }
+
     /// The segment's length, if the disk has it.
     pub fn stored_bytes(&self, path: &Path) -> Option<u64> {
         match self.record(path) {
@@ -273,7 +310,9 @@ impl Packs {
         if *uses == 0 {
             state.uses.remove(pack);
             state.last.take_if(|last| last.path == *pack);
+            let open = state.stop_scanning(pack);
             drop(state);
+            drop(open);
             let _ = file_call(|| fs::remove_file(pack));
         }
     }

@@ -307,7 +307,7 @@ impl Work {
     }
 
     fn open(&self, source: &Source) -> Result<(PageSource, Arc<Index>)> {
-        let (file, path) = (self.scanner.packs.open_segment(&source.file.path)?, source.file.path.clone());
+        let (file, path) = (self.scanner.packs.open_for_scan(&source.file.path)?, source.file.path.clone());
         let mut pages = PageSource { file, path, stored: Vec::new(), uncompressed: Vec::new() };
         let (index, _) = self.scanner.indexes.get_or_make(source.file.fingerprint, || {
             let index: Index = model::decode(source.index.read(&pages.file, &pages.path, &mut pages.stored)?)?;

@@ -1,10 +1,11 @@
 //! An open segment, which is a whole file, a part of a pack, or still in memory.
 
 use std::{
-    fs::File,
+    fs::{File, Metadata},
     io::{self, Read},
     os::unix::fs::{FileExt, MetadataExt},
     path::Path,
+    sync::Arc,
 };
 
 use memory::file_call;
@@ -21,10 +22,12 @@ pub struct StoredFile {
     start: u64,
     /// None if it ends with the file.
     bytes: Option<u64>,
+    /// If it was taken at the opening.
+    stamp: Option<Stamp>,
 }
 
 enum Place {
-    File(File),
+    File(Arc<File>),
     Memory(Vec<u8>),
 }
 
@@ -33,6 +36,12 @@ enum Place {
 pub(crate) struct Stamp {
     inode: u64,
     modified: (i64, i64),
+}
+
+impl Stamp {
+    fn of(metadata: &Metadata) -> Self {
+        Self { inode: metadata.ino(), modified: (metadata.mtime(), metadata.mtime_nsec()) }
+    }
 }
 
 /// Opens a file that should be there. A missing file is damage, never an empty segment.
@@ -45,11 +54,18 @@ pub fn open_file(path: &Path) -> Result<StoredFile> {
 
 impl StoredFile {
     pub(crate) fn whole(file: File) -> Self {
-        Self { bytes_in: Place::File(file), start: 0, bytes: None }
+        Self { bytes_in: Place::File(file.into()), start: 0, bytes: None, stamp: None }
+    }
+
+    /// Another reader of the same open file, unless that has been deleted or replaced.
+    pub(crate) fn shared(&self) -> Option<Self> {
+        let Place::File(file) = &self.bytes_in else { return None };
+        let metadata = file_call(|| file.metadata()).ok().filter(|metadata| metadata.nlink() > 0)?;
+        Some(Self { bytes_in: Place::File(file.clone()), stamp: Some(Stamp::of(&metadata)), ..*self })
     }
 
     pub(crate) fn in_memory(bytes: Vec<u8>) -> Self {
-        Self { bytes_in: Place::Memory(bytes), start: 0, bytes: None }
+        Self { bytes_in: Place::Memory(bytes), start: 0, bytes: None, stamp: None }
     }
 
     pub(crate) fn part(self, start: u64, bytes: u64) -> Self {
@@ -58,8 +74,7 @@ impl StoredFile {
 
     pub(crate) fn stamp(&self) -> io::Result<Stamp> {
         let Place::File(file) = &self.bytes_in else { return Err(io::ErrorKind::Unsupported.into()) };
-        let metadata = file_call(|| file.metadata())?;
-        Ok(Stamp { inode: metadata.ino(), modified: (metadata.mtime(), metadata.mtime_nsec()) })
+        self.stamp.map_or_else(|| Ok(Stamp::of(&file_call(|| file.metadata())?)), Ok)
     }
 
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {

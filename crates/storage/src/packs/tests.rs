@@ -124,3 +124,32 @@ async fn a_pack_that_is_cut_or_deleted_under_a_running_node_is_missed_and_not_ap
     fs::remove_file(pack).unwrap();
     assert_eq!(stored(), [false, false, true]);
 }
+
+#[tokio::test]
+async fn a_pack_that_stays_open_for_scans_hides_neither_its_loss_nor_its_damage_and_is_closed_with_its_last_segment() {
+    let dir = tempfile::tempdir().unwrap();
+    let disk = Disk::open(dir.path().into()).unwrap();
+    store(&disk, 0..3).await;
+    let (pack, aside) = (&packs_in(dir.path())[0], dir.path().join("aside"));
+    let open = |number: usize| disk.packs.open_for_scan(&disk.path("7", &number.to_string()));
+    let reads_back = |number: usize| {
+        let mut bytes = vec![0; contents(number).len()];
+        open(number).unwrap().read_exact_at(&mut bytes, 0).unwrap();
+        bytes == contents(number)
+    };
+    let open_packs = || disk.packs.state.read().scanned.len();
+    assert!((0..3).all(reads_back) && open_packs() == 1);
+
+    let stamp = open(0).unwrap().stamp().unwrap();
+    File::options().write(true).open(pack).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    assert!(open(0).unwrap().stamp().unwrap() != stamp);
+
+    fs::copy(pack, &aside).unwrap();
+    fs::remove_file(pack).unwrap();
+    assert_eq!((open(1).err().map(|error| error.state), open_packs()), (Some(model::SqlState::DATA_CORRUPTED), 0));
+    fs::rename(&aside, pack).unwrap();
+    assert!((0..3).all(reads_back) && open_packs() == 1);
+
+    (0..3).for_each(|number| disk.remove("7", &number.to_string()).unwrap());
+    assert_eq!((packs_in(dir.path()).len(), open_packs()), (0, 0));
+}
