@@ -448,3 +448,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2883](2883-more-windows-in-pieces-and-two-distinct-counts.md) More windows in pieces, and two distinct counts
 - [2941](2941-thousands-of-partitions.md) Thousands of partitions
 - [2942](2942-ids-for-views.md) Ids for views and partitions
+- [3020](3020-merges-at-the-end-of-a-parallel-load.md) Merges at the end of a parallel load
+- [3021](3021-what-small-nodes-gain-from-warmth.md) Packs stay open, and what else was tried for cold nodes

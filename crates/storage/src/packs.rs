@@ -243,7 +243,7 @@ impl Packs {
     }
 
     /// As `open_segment`, but a pack stays open for the next scans. Walking its path takes longer than reading a small
-    /// segment from the column cache (journal 3022).
+    /// segment from the column cache (journal 3021).
     pub fn open_for_scan(&self, path: &Path) -> Result<StoredFile> {
         let Some(record) = self.record(path) else { return self.open_segment(path) };
         let is_its_pack = |(pack, _): &&(Arc<Path>, _)| Arc::ptr_eq(pack, &record.pack) || *pack == record.pack;
