@@ -39,6 +39,8 @@ pub struct Replayed {
     pub snapshot: Snapshot,
     /// It has every commit that was acknowledged before then, by the standby's clock.
     pub complete_at: SystemTime,
+    /// The segments of which no node but the voters has a copy.
+    pub segments_on_voters: u64,
     identity: Identity,
     dir: PathBuf,
     machine: Machine,
@@ -62,7 +64,10 @@ impl Replayed {
             return Err(refusal(format!("the copy in {} is from before the cluster's last recovery", dir.display())));
         }
         let complete_at = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
-        Ok(Self { snapshot, complete_at, identity, dir: dir.into(), machine, folder })
+        let voters = snapshot.voters().to_vec();
+        let report = machine.scan(move |inventory, rows| inventory.replication(rows, &voters)).await?;
+        let segments_on_voters = report.tables.values().map(|shortfall| shortfall.unavailable).sum();
+        Ok(Self { snapshot, complete_at, segments_on_voters, identity, dir: dir.into(), machine, folder })
     }
 
     /// It can be repeated until it has succeeded.

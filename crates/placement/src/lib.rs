@@ -17,6 +17,9 @@ pub const REPLICAS: usize = 3;
 /// Fewer would leave a failed node's reads to too few others. More would cut loads into smaller files.
 pub const SHARDS_PER_NODE: usize = 4;
 
+/// From so many nodes on, each row has a copy on a node without a vote. Fewer such nodes would hold more than their share.
+pub const LEAST_NODES_TO_OUTLIVE_VOTERS: usize = 2 * MAX_VOTERS;
+
 /// A segment is cut into all its pieces at once, and they share one buffer. Further growth splits the pieces again.
 const MOST_PIECES: usize = 32;
 
@@ -93,7 +96,7 @@ pub fn rebalance(map: &ShardMap, nodes: &[EligibleNode]) -> Vec<Move> {
 
 /// As `rebalance`. The nodes that are `full` keep their replicas, and get more only if no other node could take them.
 ///
-/// If at least half of the nodes are no `voters`, each shard gets a replica on one of those. So the loss of all voters, from
+/// If there are enough nodes, each shard gets a replica beyond the `voters`. So the loss of all voters, from
 /// which the catalog can be recovered, loses no shard.
 pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId], voters: &[NodeId]) -> Vec<Move> {
     if nodes.is_empty() {
@@ -108,7 +111,7 @@ pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId],
     layout.trim();
     layout.fill();
     layout.balance_replicas();
-    if nodes.len() >= 2 * MAX_VOTERS {
+    if nodes.len() >= LEAST_NODES_TO_OUTLIVE_VOTERS {
         layout.keep_one_beyond(voters);
     }
     layout.balance_first_replicas();

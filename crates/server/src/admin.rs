@@ -3,10 +3,9 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
     sync::Arc,
-    time::SystemTime,
 };
 
-use catalog::{Limits, Replayed, Snapshot, User};
+use catalog::{Limits, Replayed, User};
 use model::{Result, Right};
 use transport::{Secret, Transport};
 
@@ -25,7 +24,7 @@ pub async fn write_off(address: SocketAddr, secret: Option<Arc<Secret>>, gone: S
 
 /// The copy of the catalog in a standby's directory.
 pub struct Recovery {
-    copy: Replayed,
+    pub copy: Replayed,
     lock: Option<File>,
 }
 
@@ -34,15 +33,6 @@ impl Recovery {
     pub async fn prepare(data_dir: &Path, will_be_carried_out: bool) -> Result<Self> {
         let lock = (will_be_carried_out && data_dir.exists()).then(|| crate::node::lock(data_dir)).transpose()?;
         Ok(Self { copy: Replayed::open(&data_dir.join("catalog"), Limits::REAL).await?, lock })
-    }
-
-    pub fn snapshot(&self) -> &Snapshot {
-        &self.copy.snapshot
-    }
-
-    /// As `Replayed::complete_at`.
-    pub fn complete_at(&self) -> SystemTime {
-        self.copy.complete_at
     }
 
     pub async fn carry_out(self) -> Result<()> {

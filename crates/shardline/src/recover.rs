@@ -31,7 +31,7 @@ pub struct Arguments {
 #[tokio::main(flavor = "current_thread")]
 pub async fn run(Arguments { data, confirm }: Arguments) -> Result<()> {
     let recovery = Recovery::prepare(&data, confirm).await.map_err(explained)?;
-    let (snapshot, complete_at) = (recovery.snapshot(), recovery.complete_at());
+    let (snapshot, complete_at) = (&recovery.copy.snapshot, recovery.copy.complete_at);
     let voters = Vec::from_iter(snapshot.voters().iter().filter_map(|&voter| snapshot.member(voter)));
     let time = DateTime::<Utc>::from(complete_at).to_rfc3339_opts(SecondsFormat::Millis, true);
     let age = SystemTime::now().duration_since(complete_at).unwrap_or_default().as_secs();
@@ -42,6 +42,7 @@ pub async fn run(Arguments { data, confirm }: Arguments) -> Result<()> {
     let on_voters =
         shards.iter().filter(|it| it.replicas.iter().all(|replica| snapshot.voters().contains(&replica.node)));
     println!("{} of {} shards have no replica on any other node.", on_voters.count(), shards.len());
+    println!("{} segments have no copy on any other node, and are lost.", recovery.copy.segments_on_voters);
     if !confirm {
         println!("Nothing was changed. To go on from this copy, stop its node and add --confirm.");
         return Ok(());

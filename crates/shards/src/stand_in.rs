@@ -13,7 +13,7 @@ use futures::future::join_all;
 use health::Monitor;
 use model::{Error, NodeId, Replica, Result, Shard, SqlState, hash::remix};
 use parking_lot::Mutex;
-use placement::REPLICAS;
+use placement::{LEAST_NODES_TO_OUTLIVE_VOTERS, REPLICAS};
 use storage::StoredFile;
 use timeouts::{
     Deadline, LAST_TRY, LEFT_AFTER_A_HANG, PROMISED_AVOIDANCE, PROMISED_DELAY, STALL_LIMIT, STRAGGLER_WAIT,
@@ -290,10 +290,14 @@ pub(crate) fn choose(
     };
     // A failure domain is often lost as a whole.
     let troubled: BTreeSet<_> = snapshot.members().iter().filter(|it| is_out(it.id)).map(|it| &it.domain).collect();
+    let votes = |node| snapshot.voters().contains(&node);
+    let is_on_voters_alone =
+        snapshot.members().len() >= LEAST_NODES_TO_OUTLIVE_VOTERS && holders.iter().all(|holder| votes(holder.node));
     let rank = |member: &&Member| {
         let is_new = !has(snapshot.stand_ins(shard.id), member.id);
         (
             domains.contains(&member.domain),
+            is_on_voters_alone && votes(member.id),
             is_new,
             troubled.contains(&member.domain),
             remix(member.id.0.into(), shard.start),

@@ -137,3 +137,31 @@ fn a_copy_that_is_cut_short_gives_an_earlier_state_and_one_without_its_rows_is_r
         assert!((1..writer.acknowledged_at.len() - 1).contains(&commits_kept(&mut cluster, standbys[0])));
     });
 }
+
+/// Each node without a vote is the only such replica of some shards.
+#[test]
+fn rows_that_are_written_while_a_replica_is_down_outlive_the_voters() {
+    Runner::new(2..4).expect_no_failure(|seed, root| {
+        let (mut cluster, voters, standbys) = settled_cluster(seed, root, 0);
+        let others = cluster.machines_but(&[&voters[..], &standbys].concat());
+        for &machine in &others {
+            cluster.kill(machine);
+            let create = format!("CREATE TABLE without_{machine} AS SELECT n FROM generate_series(1, 2000) n");
+            cluster.execute(voters[0], &create).unwrap();
+            cluster.run_for(MOST_LAG);
+            if machine != others[2] {
+                cluster.start(machine);
+                cluster.await_all_up();
+            }
+        }
+        voters.iter().chain(&standbys[..1]).for_each(|&machine| cluster.cut_power(machine));
+        cluster.recover(standbys[0], standbys[1]).unwrap();
+        [standbys[0], others[2]].into_iter().for_each(|machine| cluster.start(machine));
+        assert!(cluster.run_until(PATIENCE, |cluster| cluster.is_up(standbys[0])));
+        cluster.run_for(LEASE / 2);
+        for machine in others {
+            let sum = cluster.execute(standbys[0], &format!("SELECT sum(n)::bigint FROM without_{machine}"));
+            assert_eq!(sum.unwrap(), [[Value::Int(2_001_000)]]);
+        }
+    });
+}
