@@ -281,7 +281,7 @@ impl Router {
     async fn flush(&self, sorted: &Sorted, groups: impl Iterator<Item = usize>) -> Result<()> {
         // Each sender starts after itself, so that they do not all fall on the same receiver at once.
         let first = self.receivers.partition_point(|&receiver| receiver <= self.me);
-        let mut encoder = codec::Encoder::new(self.version, self.keeps_order);
+        let mut encoder = codec::Encoder::new(self.version, self.keeps_order).with_keys(&self.keys);
         for group in groups.map(|group| (first + group) % self.groups) {
             let rows = sorted.starts[group]..sorted.starts[group + 1];
             if rows.is_empty() || !self.receivers_of(group).any(|receiver| self.outbox.is_wanted_by(receiver)) {

@@ -1,9 +1,11 @@
 //! What the planner must know before it moves, copies or drops an expression.
 
-use model::{Expr, Function, OnError, Type};
+use model::{Expr, Function, FunctionId, OnError, Type, Value};
 
 use crate::{
-    builtins, decimal,
+    builtins,
+    calendar::{DAY_MICROS, Unit},
+    decimal,
     typing::{
         is_text,
         numeric::{always_fits, holds, literal_value, whole},
@@ -50,6 +52,58 @@ pub fn is_strict(function: Function) -> bool {
         Tried(on_error) => on_error != OnError::Keep,
         Builtin(id) => builtins::get(id).strict,
     }
+}
+
+/// How finely a function tells times apart.
+#[derive(Clone, Copy)]
+pub enum TimeGrain {
+    /// It has a value for each period of about this length.
+    Days(f64),
+    /// It has this many values, which come round again.
+    OneOf(f64),
+}
+
+/// Of a call that truncates a date or a timestamp, or takes a field of it. With that time. It is only for estimates.
+pub fn time_grain(expr: &Expr) -> Option<(TimeGrain, &Expr)> {
+    let Expr::Call { function, args, ty } = expr else { return None };
+    let name = if let Function::Builtin(id) = function { builtins::get(*id).name() } else { "" };
+    let is_timestamp = |time: &Expr| matches!(time.ty(), Type::Timestamp | Type::TimestampTz);
+    if (*function == Function::Cast || name == builtins::CAST_IN_ZONE) && *ty == Type::Date && is_timestamp(&args[0]) {
+        return Some((TimeGrain::Days(1.0), &args[0]));
+    }
+    let ("date_trunc" | "extract" | "date_part", [Expr::Literal(Value::Text(unit), _), time, ..]) = (name, &args[..])
+    else {
+        return None;
+    };
+    let unit = Unit::parse(unit).filter(|_| is_timestamp(time) || time.ty() == Type::Date)?;
+    let days = match unit {
+        Unit::Day => Some(1.0),
+        Unit::Week => Some(7.0),
+        Unit::IsoYear => Some(365.25),
+        _ => unit.micros().map(|micros| micros as f64 / DAY_MICROS as f64),
+    };
+    let days = days.or(unit.months().map(|months| f64::from(months) * 365.25 / 12.0));
+    let count = match unit {
+        _ if name == "date_trunc" => None,
+        Unit::Minute => Some(60.0),
+        Unit::Hour => Some(24.0),
+        Unit::Day => Some(31.0),
+        Unit::Week => Some(53.0),
+        Unit::Month => Some(12.0),
+        Unit::Quarter => Some(4.0),
+        Unit::DayOfWeek | Unit::IsoDayOfWeek => Some(7.0),
+        Unit::DayOfYear => Some(366.0),
+        _ => None,
+    };
+    Some((count.map(TimeGrain::OneOf).or(days.map(TimeGrain::Days))?, time))
+}
+
+/// Whether different arguments mostly give different results, as with the functions that keys are made or cleaned by.
+pub fn keeps_values_apart(function: FunctionId) -> bool {
+    const OF_KEYS: [&str; 11] =
+        ["md5", "sha256", "encode", "||", "concat", "concat_ws", "lower", "upper", "btrim", "nullif", "key_bucket"];
+    let name = builtins::get(function).name();
+    OF_KEYS.contains(&name) || [builtins::CAST_IN_ZONE, builtins::RETYPED, builtins::PADDED].contains(&name)
 }
 
 pub(crate) fn call_can_swell(function: Function) -> bool {

@@ -46,7 +46,7 @@ pub use comoments::CoMoments;
 pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, KnownEnums, LastValues, LiteralClock};
-pub use facts::{can_fail, can_outgrow, can_swell, is_strict, is_volatile};
+pub use facts::{TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, time_grain};
 pub use fold::{fold, fold_around_marks};
 pub use formats::{ColumnBuilder, ColumnWriter, admit, catalog::named_oid, exponent_bytes, parse_binary, parse_text};
 pub use json::write::JsonWriter;

@@ -67,7 +67,7 @@ pub use row_id::{RowId, RowIds, SegmentKind};
 pub use shard_map::{Assignment, Replica, Shard, ShardMap};
 pub use stats::{ColumnStats, TableStats};
 pub use table::{Distribution, FullName, PUBLIC, SYSTEM_SCHEMAS, Table, TableColumn, View, ViewClock, ViewSource};
-pub use take::{take, take_bits, take_primitive};
+pub use take::{checked_texts, take, take_bits, take_primitive};
 pub use tenant::{GroupSetting, ResourceLimits, Tenant, TenantId, UPKEEP_USER};
 pub use types::{Numeric, Registry, Temporal, Type, schema_of};
 pub use value::{Float, Value};
@@ -84,6 +84,13 @@ pub const BATCH_BYTES: usize = 512 << 10;
 /// The form in which values travel between nodes and rest in the catalog.
 pub fn encode<T: serde::Serialize + ?Sized>(value: &T) -> bytes::Bytes {
     postcard::to_stdvec(value).expect("our types always serialize").into()
+}
+
+/// As `encode`, in one allocation of just that size.
+pub fn encode_exactly<T: serde::Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = vec![0; encoded_len(value)];
+    postcard::to_slice(value, &mut bytes).expect("it has just been measured");
+    bytes
 }
 
 /// The length of what `encode` gives.

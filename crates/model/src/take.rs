@@ -1,10 +1,10 @@
 //! Picking rows out of an array, faster than Arrow does for numbers and for the short strings that dimensions are made of.
 
-use std::sync::Arc;
+use std::{mem::MaybeUninit, sync::Arc};
 
 use arrow::{
     array::*,
-    buffer::{BooleanBuffer, NullBuffer, OffsetBuffer},
+    buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
 use vectors::Pod;
@@ -12,7 +12,7 @@ use vectors::Pod;
 use crate::{Result, form};
 
 /// Copying this fixed size is a few instructions and not a call. The next string overwrites the excess.
-const SHORT_STRING_BYTES: usize = 32;
+const SHORT_STRING_BYTES: usize = 64;
 
 /// The last strings of an array cannot be copied so. In a small one they matter, and it is padded first.
 const MOST_PADDED_BYTES: usize = 4 << 10;
@@ -22,7 +22,7 @@ pub fn take(array: &ArrayRef, rows: &UInt32Array) -> Result<ArrayRef> {
     fn numbers<T: ArrowPrimitiveType<Native: Pod>>(array: &ArrayRef, rows: &UInt32Array) -> ArrayRef {
         Arc::new(take_primitive(array.as_primitive::<T>(), rows))
     }
-    let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * 2 * SHORT_STRING_BYTES;
+    let is_short = |text: &StringArray| form::varying_bytes(text) < text.len() * SHORT_STRING_BYTES;
     Ok(match array.data_type() {
         _ if array.is_empty() => arrow::compute::take(array, rows, None)?,
         DataType::Int16 => numbers::<Int16Type>(array, rows),
@@ -115,31 +115,53 @@ pub(crate) unsafe fn copy_strings<'a>(
     source: impl Fn(usize) -> (&'a [u8], usize),
     nulls: Option<NullBuffer>,
 ) -> StringArray {
-    let end = ends[ends.len() - 1] as usize;
-    let mut strings = vec![0; end + SHORT_STRING_BYTES];
-    for (at, pair) in ends.windows(2).enumerate() {
-        let ((bytes, from), to, length) = (source(at), pair[0] as usize, (pair[1] - pair[0]) as usize);
-        let Some(short) = bytes.get(from..from + SHORT_STRING_BYTES) else {
-            copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]);
-            continue;
-        };
-        strings[to..to + SHORT_STRING_BYTES].copy_from_slice(short);
-        if length > 2 * SHORT_STRING_BYTES {
-            copy_exactly(&bytes[from..from + length], &mut strings[to..to + length]);
-        } else if length > SHORT_STRING_BYTES {
-            let skipped = length - SHORT_STRING_BYTES;
-            strings[to + skipped..][..SHORT_STRING_BYTES]
-                .copy_from_slice(&bytes[from + skipped..][..SHORT_STRING_BYTES]);
+    /// Copies this fixed size of each, and only what is longer by a call.
+    #[inline(always)]
+    fn copy<'a, const BYTES: usize>(ends: &[i32], source: impl Fn(usize) -> (&'a [u8], usize)) -> Vec<u8> {
+        let end = ends[ends.len() - 1] as usize;
+        let mut strings = Vec::with_capacity(end + BYTES);
+        let room = strings.spare_capacity_mut();
+        for (at, pair) in ends.windows(2).enumerate() {
+            let ((bytes, from), to, length) = (source(at), pair[0] as usize, (pair[1] - pair[0]) as usize);
+            match bytes.get(from..from + BYTES).filter(|_| length <= BYTES) {
+                Some(fixed) => room[to..to + BYTES].copy_from_slice(as_uninit(fixed)),
+                None => copy_exactly(as_uninit(&bytes[from..from + length]), &mut room[to..to + length]),
+            }
         }
+        // SAFETY: the ends rise from zero, and all bytes between two of them have been written.
+        unsafe { strings.set_len(end) };
+        strings
     }
-    strings.truncate(end);
+    #[inline(always)]
+    fn as_uninit(bytes: &[u8]) -> &[MaybeUninit<u8>] {
+        // SAFETY: both have the same layout, and nothing is written through the result.
+        unsafe { std::slice::from_raw_parts(bytes.as_ptr().cast(), bytes.len()) }
+    }
+    let longest =
+        vectors::zip_noting(&ends[1..], &ends[..ends.len() - 1], |end, start| ((), (end - start - 1).max(0) as u64)).1;
+    let strings = match longest {
+        ..16 => copy::<16>(&ends, source),
+        16..32 => copy::<32>(&ends, source),
+        _ => copy::<SHORT_STRING_BYTES>(&ends, source),
+    };
     // SAFETY: the ends rise from zero to the length of `strings`, and between two of them lies a whole string.
     unsafe { StringArray::new_unchecked(OffsetBuffer::new_unchecked(ends.into()), strings.into(), nulls) }
 }
 
+/// As `StringArray::try_new`, but faster for ASCII.
+pub fn checked_texts(offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Option<NullBuffer>) -> Result<StringArray> {
+    if !vectors::fold(&bytes, 0_u8, |all, byte| all | byte).is_ascii() {
+        return Ok(StringArray::try_new(offsets, bytes, nulls)?);
+    }
+    let (offsets, bytes, nulls) = BinaryArray::try_new(offsets, bytes, nulls)?.into_parts();
+    // SAFETY: any part of ASCII is UTF-8.
+    #[expect(unsafe_code, reason = "Arrow would also look at the first byte of every string")]
+    Ok(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
+}
+
 /// If it were inlined, the compiler would make one call of both kinds of copy.
 #[inline(never)]
-fn copy_exactly(from: &[u8], to: &mut [u8]) {
+fn copy_exactly(from: &[MaybeUninit<u8>], to: &mut [MaybeUninit<u8>]) {
     to.copy_from_slice(from);
 }
 

@@ -1,12 +1,17 @@
 //! Values of any type as plain bytes, so that hashing, comparing and storing them is written once.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    hash::{BuildHasher, Hasher},
+    ops::Range,
+    sync::Arc,
+};
 
 use arrow::{
-    array::{Array, ArrayData, ArrayRef, AsArray, StringArray, UInt32Array, make_array},
+    array::{Array, ArrayData, ArrayRef, AsArray, UInt32Array, make_array},
     buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer},
     datatypes::*,
 };
+use hashbrown::DefaultHashBuilder;
 use model::{Result, Type, form, long_numeric};
 
 /// The values of an array. What lies under a NULL means nothing.
@@ -62,6 +67,19 @@ pub fn are_equal(a: &[u8], b: &[u8]) -> bool {
             32..=64 => at_both_ends::<32>(a, b),
             _ => a == b,
         }
+}
+
+/// Goes on from the hash of the cells `before`. For the usual lengths of keys it makes no call.
+#[inline(always)]
+pub fn hash_cell(hasher: &DefaultHashBuilder, before: u64, cell: &[u8]) -> u64 {
+    let mut state = hasher.build_hasher();
+    state.write_u64(before ^ (cell.len() as u64).rotate_right(16));
+    let mut write = |word: &[u8; 16]| state.write_u128(u128::from_ne_bytes(*word));
+    match cell.last_chunk() {
+        Some(last) => cell[..cell.len() - 1].as_chunks().0.iter().chain([last]).for_each(&mut write),
+        None => state.write(cell),
+    }
+    state.finish()
 }
 
 /// None if lengths vary.
@@ -222,9 +240,11 @@ impl CellStore {
         }
     }
 
-    #[inline]
-    pub fn get(&self, row: usize) -> &[u8] {
-        &self.bytes[self.start(row)..self.start(row + 1)]
+    /// Of cells whose lengths vary. The loop has no branch that depends on a load, so the loads overlap.
+    pub fn get_all(&self, rows: &[u32]) -> Vec<&[u8]> {
+        let (ends, bytes) = (&self.ends[..], &self.bytes[..]);
+        let cell = |row: usize| &bytes[ends[row.saturating_sub(1)] * usize::from(row > 0)..ends[row]];
+        rows.iter().map(|&row| cell(row as usize)).collect()
     }
 
     #[inline]
@@ -267,7 +287,7 @@ impl CellStore {
             (DataType::Boolean, _) => vec![bytes.iter().map(|&byte| byte != 0).collect()],
             (_, Some(_)) => vec![Buffer::from(bytes)],
             (_, None) => {
-                let offsets = (rows.start..=rows.end).map(|row| self.start(row) - first);
+                let offsets = [0].into_iter().chain(self.ends[rows.clone()].iter().map(|end| end - first));
                 let offsets = match self.ty {
                     DataType::LargeBinary => Buffer::from_vec(offsets.map(|offset| offset as i64).collect()),
                     _ => Buffer::from_vec(offsets.map(|offset| offset as i32).collect()),
@@ -278,8 +298,7 @@ impl CellStore {
         let valid = &self.valid[rows];
         let nulls = (!vectors::fold(valid, true, |all, it| all & it)).then(|| NullBuffer::from(valid));
         if let (DataType::Utf8, [offsets, bytes]) = (&self.ty, &buffers[..]) {
-            // This checks them several times faster than `ArrayData` does.
-            return Ok(Arc::new(StringArray::try_new(
+            return Ok(Arc::new(model::checked_texts(
                 OffsetBuffer::new(offsets.clone().into()),
                 bytes.clone(),
                 nulls,

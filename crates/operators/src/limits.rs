@@ -87,6 +87,10 @@ impl Budget {
         allowed && self.reservation.try_resize(bytes)
     }
 
+    pub fn share_among(&mut self, sharers: usize) {
+        self.sharers = sharers;
+    }
+
     /// Records what is held already.
     pub fn resize(&mut self, bytes: usize) {
         self.reservation.resize(bytes);

@@ -17,7 +17,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Origin, Written,
-    load::{Load, check_rows, count_rows},
+    load::{Load, check_rows},
     piece::{NO_HASHES, Part, widen},
 };
 
@@ -96,7 +96,7 @@ impl Encoders {
             let part = part.copy(&dealt.batch)?;
             let batch = model::form::flatten_batch(part.rows);
             check_rows(&self.table, &batch)?;
-            count_rows(&mut collector, &batch, self.origin)?;
+            collector.add_to_sketches(&batch)?;
             writer.push(&self.table, &batch)?;
             hashes = widen(hashes, part.hashes);
             if writer.is_full() || rows.len() == 0 {

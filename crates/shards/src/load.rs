@@ -43,6 +43,8 @@ pub(crate) struct Load<'a> {
     segments: Vec<Segment>,
     dropped_rows: u64,
     statistics: Collector,
+    /// If not, whoever deals the rows out has sampled them.
+    draws_sample: bool,
     reservation: Reservation,
     /// It takes this much even when it is refused.
     least_bytes: usize,
@@ -72,6 +74,7 @@ impl<'a> Load<'a> {
             segments: Vec::new(),
             dropped_rows: 0,
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
+            draws_sample: true,
             reservation: account.reservation(),
             least_bytes: LEAST_MEMORY_BYTES,
         }
@@ -84,7 +87,11 @@ impl<'a> Load<'a> {
     }
 
     pub fn with_origin(self, origin: Origin) -> Self {
-        Self { origin, ..self }
+        Self { origin, draws_sample: origin == Origin::Query, ..self }
+    }
+
+    pub fn without_sample(self) -> Self {
+        Self { draws_sample: false, ..self }
     }
 
     /// Takes new rows, or changes.
@@ -117,7 +124,7 @@ impl<'a> Load<'a> {
 
     fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_rows(&self.table, batch)?;
-        count_rows(&mut self.statistics, batch, self.origin)
+        if self.draws_sample { self.statistics.add(batch) } else { self.statistics.add_to_sketches(batch) }
     }
 
     /// `batch` has the columns that a segment of this kind stores.
@@ -240,13 +247,6 @@ pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(Recor
 /// For `Written::dropped_rows`.
 pub(crate) fn dropped_rows(table: &Table, batch: &RecordBatch) -> u64 {
     batch.columns().get(table.columns.len() + 2).map_or(0, |is_added| is_added.as_boolean().false_count() as u64)
-}
-
-pub(crate) fn count_rows(statistics: &mut Collector, batch: &RecordBatch, origin: Origin) -> Result<()> {
-    match origin {
-        Origin::Query => statistics.add(batch),
-        Origin::Client => statistics.add_to_sketches(batch),
-    }
 }
 
 pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {

@@ -10,6 +10,7 @@ use catalog::{IntentId, Snapshot};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Caller, Tasks};
 use model::{Batches, Distribution, Error, Result, SegmentKind, Table};
+use statistics::Collector;
 use tokio::sync::mpsc;
 
 use crate::{
@@ -60,6 +61,9 @@ impl Shards {
         let (starts, _listed) = (starts(snapshot), self.0.running.list(table.id, origin));
         let encoders = Arc::new(Encoders::new(table, origin, account, most_tasks));
         let (mut tasks, mut queues, mut task_of) = (Tasks::default(), Vec::new(), HashMap::new());
+        // A sample costs the same for a part of the rows as for all, so it is drawn here and not by each task.
+        let mut sample = Collector::new(table.columns.iter().map(|column| column.ty), rand::random());
+        let mut sample_memory = account.reservation();
         loop {
             let batch = tokio::select! {
                 biased;
@@ -68,6 +72,10 @@ impl Shards {
                 batch = input.try_next() => batch?,
             };
             let Some(batch) = batch else { break };
+            if origin == Origin::Query {
+                sample.add_to_sample(&batch);
+                sample_memory.resize(sample.sample_bytes());
+            }
             let mut shares = Vec::from_iter(std::iter::repeat_with(Vec::new).take(most_tasks));
             for part in divide(table, SegmentKind::Loaded, &batch, &starts) {
                 let next = task_of.len() % most_tasks;
@@ -92,6 +100,7 @@ impl Shards {
             written.merge(part.map_err(Error::internal)??);
         }
         written.merge(encoders.finish());
+        written.merge(Written { statistics: Some(sample).filter(|it| it.rows() > 0), ..Written::default() });
         Ok(written)
     }
 
@@ -103,7 +112,7 @@ impl Shards {
         encoders: Arc<Encoders>,
     ) -> Result<Written> {
         let load = Load::new(&self, &snapshot, &encoders.table, intent, &encoders.account).with_origin(encoders.origin);
-        let mut groups = Groups::new(load, encoders);
+        let mut groups = Groups::new(load.without_sample(), encoders);
         loop {
             tokio::select! {
                 biased;

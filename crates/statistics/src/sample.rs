@@ -1,4 +1,6 @@
-use arrow::array::RecordBatch;
+use std::collections::BTreeMap;
+
+use arrow::array::{Array, AsArray, RecordBatch};
 use model::{
     Result, Type, Value,
     hash::{range_of, remix},
@@ -46,16 +48,22 @@ impl Sample {
 
     pub fn add(&mut self, batch: &RecordBatch) {
         let strings_bytes = ALL_STRINGS_BYTES / self.limit_rows;
+        // A later row of the batch may take the place of an earlier one, which then need not be encoded.
+        let mut row_of_slot = BTreeMap::new();
         for row in 0..batch.num_rows() {
             self.seen_rows += 1;
             if self.rows.len() < self.limit_rows {
-                self.rows.push(encode_row(batch, row, strings_bytes));
-                continue;
+                row_of_slot.insert(self.rows.len(), row);
+                self.rows.push(Vec::new());
+            } else if let slot = self.below(self.seen_rows)
+                && slot < self.rows.len()
+            {
+                row_of_slot.insert(slot, row);
             }
-            let slot = self.below(self.seen_rows);
-            if let Some(replaced) = self.rows.get_mut(slot) {
-                *replaced = encode_row(batch, row, strings_bytes);
-            }
+        }
+        let mut values = vec![Value::Null; if row_of_slot.is_empty() { 0 } else { batch.num_columns() }];
+        for (slot, row) in row_of_slot {
+            self.rows[slot] = encode_row(batch, row, strings_bytes, &mut values);
         }
     }
 
@@ -101,14 +109,23 @@ impl Sample {
     }
 }
 
-/// Its strings together take at most `strings_bytes`.
-fn encode_row(batch: &RecordBatch, row: usize, strings_bytes: usize) -> Vec<u8> {
-    let mut values: Vec<_> = batch.columns().iter().map(|column| Value::from_array(column, row)).collect();
-    let lengths: Vec<_> = values.iter_mut().filter_map(|value| cut(value, STRING_BYTES)).collect();
-    if lengths.iter().sum::<usize>() > strings_bytes {
-        values.iter_mut().for_each(|value| _ = cut(value, strings_bytes / lengths.len()));
+/// Its strings together take at most `strings_bytes`. `values` are those of an earlier row, whose texts are filled again.
+fn encode_row(batch: &RecordBatch, row: usize, strings_bytes: usize, values: &mut [Value]) -> Vec<u8> {
+    for (value, column) in values.iter_mut().zip(batch.columns()) {
+        match (&mut *value, column.as_string_opt::<i32>().filter(|texts| texts.is_valid(row))) {
+            (Value::Text(old), Some(texts)) => {
+                let text = texts.value(row);
+                text[..text.floor_char_boundary(STRING_BYTES)].clone_into(old);
+            }
+            _ => *value = Value::from_array(column, row),
+        }
     }
-    model::encode(&values).to_vec()
+    let lengths = values.iter_mut().filter_map(|value| cut(value, STRING_BYTES));
+    let (strings, bytes) = lengths.fold((0, 0), |(strings, bytes), length| (strings + 1, bytes + length));
+    if bytes > strings_bytes {
+        values.iter_mut().for_each(|value| _ = cut(value, strings_bytes / strings));
+    }
+    model::encode_exactly(values)
 }
 
 /// Gives the length that is left, if it is a string.
@@ -150,7 +167,7 @@ mod compressed {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<u8>>, D::Error> {
         let packed = Vec::<Vec<u8>>::deserialize(deserializer)?;
         let rows = transpose(packed.iter().map(|column| model::decode(&zstd::decode_all(&column[..])?)));
-        Ok(rows.map_err(de::Error::custom)?.iter().map(|row| model::encode(row).to_vec()).collect())
+        Ok(rows.map_err(de::Error::custom)?.iter().map(model::encode_exactly).collect())
     }
 
     fn transpose(lines: impl Iterator<Item = Result<Vec<Value>>>) -> Result<Vec<Vec<Value>>> {

@@ -305,12 +305,6 @@ fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Opti
     Ok(match ty.physical() {
         Physical::Bytes => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
         Physical::KeyedBytes => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
-        _ if vectors::fold(&bytes, 0_u8, |all, byte| all | byte).is_ascii() => {
-            let (offsets, bytes, nulls) = BinaryArray::try_new(offsets, bytes, nulls)?.into_parts();
-            // SAFETY: any part of ASCII is UTF-8.
-            #[expect(unsafe_code, reason = "Arrow would also look at the first byte of every string")]
-            Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
-        }
-        _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
+        _ => Arc::new(model::checked_texts(offsets, bytes, nulls)?),
     })
 }

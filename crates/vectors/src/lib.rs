@@ -6,6 +6,7 @@
 mod bits;
 mod expand;
 mod level;
+mod md5;
 mod merge;
 mod nearby;
 mod packing;
@@ -14,6 +15,7 @@ pub use bits::{bits_where, count_ones, gather_bits, positions, ranks};
 pub use bytemuck::Pod;
 pub use expand::expand;
 pub use level::widest;
+pub use md5::{MD5_LANES, md5};
 pub use merge::{can_merge, merge};
 pub use packing::{BLOCK, pack, unpack, unpack_sums, unpack_wide};
 

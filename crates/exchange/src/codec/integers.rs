@@ -54,6 +54,10 @@ pub struct Choice {
     by_pco: bool,
 }
 
+impl Choice {
+    pub const DIFFERENCES: Self = Self { as_differences: true, by_pco: false };
+}
+
 pub fn write(values: &[i64], out: &mut Vec<u8>) {
     write_as(values, &mut None, out);
 }

@@ -23,6 +23,9 @@ use super::{
 /// It stands where plain UUIDs have the first byte of a series, which is never this.
 const CODED_UUIDS: u8 = 0x3e;
 
+/// Neighbours that are equal are sent once if that saves this many bits of each row. Their codes take one.
+const LEAST_SAVED_BITS: usize = 4;
+
 /// What was learned of a column from one frame, for the frames that follow it.
 #[derive(Clone, Default)]
 pub struct Hints {
@@ -37,6 +40,7 @@ pub struct KeyColumn {
     lanes: Vec<ScalarBuffer<i64>>,
     /// The lane that a sort shortens most.
     leading: usize,
+    is_uuid: bool,
     /// Texts that have no lanes.
     plain: Option<ArrayRef>,
 }
@@ -71,12 +75,18 @@ impl KeyColumn {
                 }
             }
         };
-        Some(Self { nulls, head, lanes: lanes.into_iter().map(Into::into).collect(), leading, plain })
+        let (lanes, is_uuid) = (lanes.into_iter().map(Into::into).collect(), *cells.data_type() != DataType::Utf8);
+        Some(Self { nulls, head, lanes, leading, is_uuid, plain })
     }
 
     /// Numbers by whose order the rows would take fewer bytes.
     pub fn sort_key(&self) -> Option<ArrayRef> {
         Some(Arc::new(Int64Array::new(self.lanes.get(self.leading)?.clone(), self.nulls.clone())))
+    }
+
+    /// Whether its rows are sent as their own numbers, and not as codes.
+    pub fn is_spelled_out(&self) -> bool {
+        self.leading > 0 && !self.lanes.is_empty()
     }
 
     pub fn write(&self, order: Option<&UInt32Array>, hints: &mut Hints, out: &mut Vec<u8>) {
@@ -90,16 +100,58 @@ impl KeyColumn {
             }
             None => write_varint(0, out),
         }
-        out.extend(&self.head);
-        hints.choices.resize(self.lanes.len(), None);
-        for (lane, choice) in self.lanes.iter().zip(&mut hints.choices) {
-            let picked = rows.as_ref().map(|rows| vectors::gather(lane, rows));
-            integers::write_quickly(picked.as_deref().unwrap_or(lane), choice, out);
+        let pick =
+            |lane: &ScalarBuffer<i64>| rows.as_ref().map_or(lane.clone(), |rows| vectors::gather(lane, rows).into());
+        let mut lanes = Vec::from_iter(self.lanes.iter().map(pick));
+        let runs = (self.leading > 0).then(|| Runs::of(&lanes)).flatten();
+        match &runs {
+            // The first row of each run is a word of a dictionary.
+            Some(Runs { starts, .. }) => {
+                out.extend(self.is_uuid.then_some(CODED_UUIDS));
+                write_varint(starts.len() as u64, out);
+                out.extend(self.head.iter().skip(1));
+                lanes.iter_mut().for_each(|lane| *lane = vectors::gather(lane, starts).into());
+            }
+            None => out.extend(&self.head),
+        }
+        hints.choices.resize(lanes.len(), None);
+        lanes.iter().zip(&mut hints.choices).for_each(|(lane, choice)| integers::write_quickly(lane, choice, out));
+        if let Some(Runs { codes, .. }) = runs {
+            integers::write_quickly(&codes, &mut Some(Choice::DIFFERENCES), out);
         }
         if let Some(texts) = &self.plain {
             let picked = rows.map(|rows| model::take(texts, &UInt32Array::new(rows, None)).expect("they are its rows"));
             strings::write_flat(picked.as_ref().unwrap_or(texts), out);
         }
+    }
+}
+
+/// Rows that are equal to the one before them. A frame that is sorted by a foreign key has too few for a dictionary that is
+/// found by hashing to pay, but each would still take all the bits of a random key (journal 3062).
+struct Runs {
+    starts: Vec<u32>,
+    /// Each row's run.
+    codes: Vec<i64>,
+}
+
+impl Runs {
+    fn of(lanes: &[ScalarBuffer<i64>]) -> Option<Self> {
+        let rows = lanes.first()?.len();
+        let (mut ends, mut row_bits) = (vec![0; rows.div_ceil(64)], 0);
+        for lane in lanes {
+            let (next, before) = (&lane[1..], &lane[..rows - 1]);
+            let changes = vectors::bits_where(next, before, |next, before| next != before);
+            ends.iter_mut().zip(changes).for_each(|(ends, changes)| *ends |= changes);
+            let first = lane[0];
+            row_bits += vectors::fold(lane, 0, move |varying, value| varying | (value ^ first)).count_ones() as usize;
+        }
+        let repeats = rows - 1 - vectors::count_ones(&ends);
+        // Of a sorted key, the bits that tell its place among the rows are saved already.
+        let saved_bits = repeats * row_bits.saturating_sub(rows.ilog2() as usize);
+        (saved_bits > LEAST_SAVED_BITS * rows + u64::BITS as usize).then(|| Self {
+            starts: [0].into_iter().chain(vectors::positions(&ends).into_iter().map(|end| end + 1)).collect(),
+            codes: vectors::map(&vectors::ranks(&ends)[..rows], i64::from),
+        })
     }
 }
 

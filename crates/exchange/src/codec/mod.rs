@@ -56,6 +56,8 @@ pub struct Encoder {
     /// Every receiver has at least this version.
     version: ClusterVersion,
     keeps_order: bool,
+    /// The positions of a shuffle's keys.
+    keys: Vec<usize>,
     /// The rows of the frame that was weighed last, and how many may still follow it.
     weighed_rows: usize,
     following_frames: usize,
@@ -66,7 +68,13 @@ pub struct Encoder {
 impl Encoder {
     /// Unless it `keeps_order`, the rows of each frame are sorted in whichever way makes it smallest.
     pub fn new(version: ClusterVersion, keeps_order: bool) -> Self {
-        Self { version, keeps_order, weighed_rows: 0, following_frames: 0, sorted_by: None, choices: Vec::new() }
+        let (keys, weighed_rows, following_frames, sorted_by, choices) = Default::default();
+        Self { version, keeps_order, keys, weighed_rows, following_frames, sorted_by, choices }
+    }
+
+    /// The rows of one key come to one frame of a shuffle, so those columns are the likeliest to repeat.
+    pub fn with_keys(self, keys: &[usize]) -> Self {
+        Self { keys: keys.to_vec(), ..self }
     }
 
     pub fn encode(&mut self, batch: &RecordBatch) -> Result<Bytes> {
@@ -74,7 +82,7 @@ impl Encoder {
         let is_alike = (self.weighed_rows / 2 + 1..WEIGHED_ROWS.min(2 * self.weighed_rows)).contains(&rows);
         let follows = self.following_frames > 0 && is_alike;
         if !follows {
-            let fresh = Self::new(self.version, self.keeps_order);
+            let fresh = Self::new(self.version, self.keeps_order).with_keys(&self.keys);
             *self = Self { weighed_rows: rows, following_frames: FOLLOWING_FRAMES + 1, ..fresh };
         }
         self.following_frames -= 1;
@@ -87,7 +95,10 @@ impl Encoder {
             self.sorted_by.and_then(|at| order::by(&sort_key(at)))
         } else {
             let order;
-            (self.sorted_by, order) = order::best(&Vec::from_iter((0..columns.len()).map(sort_key))).unzip();
+            let is_wide = |&at: &usize| keys.get(at).and_then(Option::as_ref).is_some_and(KeyColumn::is_spelled_out);
+            let (all, preferred) =
+                (Vec::from_iter((0..columns.len()).map(sort_key)), self.keys.iter().copied().find(is_wide));
+            (self.sorted_by, order) = order::best(&all, preferred).unzip();
             order
         };
 
@@ -106,7 +117,7 @@ impl Encoder {
 
 /// The rows in a better order, if there is one.
 pub fn best_order(batch: &RecordBatch) -> Option<UInt32Array> {
-    Some(order::best(batch.columns())?.1)
+    Some(order::best(batch.columns(), None)?.1)
 }
 
 /// The column in a form that is encoded as it is, and that keeps little more alive than its own rows.

@@ -22,11 +22,14 @@ const FACTORS: usize = 15;
 /// A sort has to save this much of a row to be worth its time.
 const MIN_GAIN_BITS: f64 = 0.75;
 
+/// All wide columns gain about the same from a sort. A preferred one may gain more, if its values repeat.
+const PREFERRED_BITS: f64 = 2.0;
+
 /// For the gaps between randomly placed values: e to the power of Euler's constant.
 const MEAN_OVER_GEOMETRIC_MEAN: f64 = 1.78;
 
 /// The column to sort the rows by and their new order, if that is better than the one they have.
-pub fn best(all: &[ArrayRef]) -> Option<(usize, UInt32Array)> {
+pub fn best(all: &[ArrayRef], preferred: Option<usize>) -> Option<(usize, UInt32Array)> {
     if all.first()?.len() < MIN_ROWS {
         return None;
     }
@@ -34,7 +37,8 @@ pub fn best(all: &[ArrayRef]) -> Option<(usize, UInt32Array)> {
         all.iter().enumerate().filter_map(|(at, column)| Some((at, Numbers::new(column)?))).unzip();
     let unsorted: Vec<_> = columns.iter().map(|column| column.bits(|row| row)).collect();
     // A sort scrambles all other columns, so the best key is the one that would lose most by being scrambled itself.
-    let worth = |&at: &usize| columns[at].packed_bits() - columns[at].bits_if_sorted();
+    let bonus = |at: usize| if preferred == Some(positions[at]) { PREFERRED_BITS } else { 0.0 };
+    let worth = |&at: &usize| columns[at].packed_bits() - columns[at].bits_if_sorted() + bonus(at);
     let keys = (0..columns.len()).filter(|&at| unsorted[at] - columns[at].bits_if_sorted() >= MIN_GAIN_BITS);
     let key = keys.max_by(|a, b| worth(a).total_cmp(&worth(b)))?;
     let order = columns[key].order();

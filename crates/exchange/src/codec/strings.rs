@@ -3,7 +3,7 @@
 use std::{cell::RefCell, cmp::Reverse, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BinaryArray, StringArray, UInt32Array},
+    array::{Array, ArrayRef, AsArray, BinaryArray, UInt32Array},
     buffer::{NullBuffer, OffsetBuffer},
     datatypes::DataType,
 };
@@ -72,12 +72,11 @@ fn as_bytes(flat: &ArrayRef) -> BinaryArray {
 /// Reads `count` strings, and puts them at the rows that are not NULL. Texts may stay a dictionary.
 pub fn read(input: &mut Input, ty: &DataType, count: usize, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
     let array = |lengths: Vec<usize>, bytes: Vec<u8>, nulls: Option<NullBuffer>| -> Result<ArrayRef> {
-        let all =
-            BinaryArray::try_new(OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into(), nulls)?;
+        let (offsets, bytes) = (OffsetBuffer::from_lengths(spread(lengths, nulls.as_ref())), bytes.into());
         Ok(match ty {
-            DataType::Utf8 => Arc::new(StringArray::try_from_binary(all)?),
-            DataType::LargeBinary => long_numeric::from_bytes(all),
-            _ => Arc::new(all),
+            DataType::Utf8 => Arc::new(model::checked_texts(offsets, bytes, nulls)?),
+            DataType::LargeBinary => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
+            _ => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
         })
     };
     let word_count = input.count(count)?;

@@ -1,15 +1,23 @@
 //! Functions of bytea and uuid, and digests.
 
+use arrow::array::{Array, ArrayRef, AsArray};
 use base64::{Engine, engine::general_purpose::STANDARD};
 use md5::{Digest, Md5};
-use model::{Error, Result, SqlState};
+use model::{Error, Result, SqlState, Type};
 use sha2::{Sha224, Sha256, Sha384, Sha512};
 
 use super::{Builtin, fallible, kinds::*, text::negative_length, total};
-use crate::formats::{read_bytea, read_hex, write_hex};
+use crate::{
+    formats::{hex_of_16, read_bytea, read_hex, write_hex},
+    run::Call,
+};
 
 /// PostgreSQL breaks base64 into lines, each of which encodes this much.
 const BASE64_LINE_BYTES: usize = 57;
+
+/// Texts are digested side by side if there are so many, and none is so long that the others would wait for it.
+const LEAST_TEXTS_SIDE_BY_SIDE: usize = 8;
+const MOST_BYTES_SIDE_BY_SIDE: usize = 1 << 10;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
@@ -24,7 +32,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("get_byte", (bytes: Bytea, at: Int) -> Int, get_byte(bytes, at)?),
     fallible!("encode", (bytes: Bytea, format: Text) -> Text, encode(bytes, format)?),
     fallible!("decode", (text: Text, format: Text) -> Bytea, decode(text, format)?),
-    total!("md5", (text: Text) -> Text, hex(&Md5::digest(text))),
+    Builtin::new("md5", &[Type::Text], md5_of_texts).returning(|_| Type::Text),
     total!("md5", (bytes: Bytea) -> Text, hex(&Md5::digest(bytes))),
     total!("sha224", (bytes: Bytea) -> Bytea, &Sha224::digest(bytes)[..]),
     total!("sha256", (bytes: Bytea) -> Bytea, &Sha256::digest(bytes)[..]),
@@ -32,6 +40,27 @@ pub const ALL: &[Builtin] = &[
     total!("sha512", (bytes: Bytea) -> Bytea, &Sha512::digest(bytes)[..]),
     total!("gen_random_uuid", () -> Uuid, random_uuid()).volatile(),
 ];
+
+/// Tools make their keys so.
+fn md5_of_texts(call: &Call) -> Result<ArrayRef> {
+    const LANES: usize = vectors::MD5_LANES;
+    let (texts, mut digests) = (call.args[0].as_string::<i32>(), None);
+    let text = |row: usize| texts.value(row.min(texts.len() - 1)).as_bytes();
+    written(call, |row, out| {
+        if row % LANES == 0 {
+            let (next, count) =
+                (std::array::from_fn::<_, LANES, _>(|lane| text(row + lane)), LANES.min(call.rows - row));
+            let suits = count >= LEAST_TEXTS_SIDE_BY_SIDE && next.iter().all(|it| it.len() <= MOST_BYTES_SIDE_BY_SIDE);
+            digests = suits.then(|| vectors::md5(&next[..count]));
+        }
+        let is_valid = texts.is_valid(row.min(texts.len() - 1));
+        if is_valid {
+            let digest = digests.as_ref().map_or_else(|| Md5::digest(text(row)).into(), |all| all[row % LANES]);
+            out.extend_from_slice(&hex_of_16(digest));
+        }
+        Ok(is_valid)
+    })
+}
 
 /// Positions count from one, and `end` is not included.
 fn between(bytes: &[u8], from: i32, end: i64) -> &[u8] {

@@ -268,6 +268,7 @@ impl<F: FnOnce(&mut Draft) -> Result<()>> Push<Option<F>> for Output<List> {
 /// A column of texts, which `write` appends to. It returns false for a NULL.
 pub fn written(call: &Call, mut write: impl FnMut(usize, &mut Vec<u8>) -> Result<bool>) -> Result<ArrayRef> {
     let (mut bytes, mut ends, mut nulls) = (Vec::new(), vec![0], NullBufferBuilder::new(call.rows));
+    ends.reserve_exact(call.rows);
     let is_long = call.has_long_values();
     for row in 0..call.rows {
         if is_long {
@@ -278,7 +279,7 @@ pub fn written(call: &Call, mut write: impl FnMut(usize, &mut Vec<u8>) -> Result
         ends.push(bytes.len() as i32);
     }
     let ends = arrow::buffer::OffsetBuffer::new(ends.into());
-    Ok(std::sync::Arc::new(StringArray::try_new(ends, bytes.into(), nulls.finish())?))
+    Ok(std::sync::Arc::new(model::checked_texts(ends, bytes.into(), nulls.finish())?))
 }
 
 pub fn invalid(message: impl Into<String>) -> Error {

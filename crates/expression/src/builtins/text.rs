@@ -17,7 +17,7 @@ const PIECE_BYTES: usize = 16 << 10;
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
-    total!("|| textcat", (a: Text, b: Text) -> Text, [a, b].concat()),
+    Builtin::new("|| textcat", &[Type::Text, Type::Text], joined).returning(|_| Type::Text),
     Builtin::new("length char_length character_length", &[Type::Text], length).returning(|_| Type::Integer),
     total!("octet_length", (text: Text) -> Int, text.len() as i32),
     total!("bit_length", (text: Text) -> Int, (text.len() as i32).saturating_mul(8)),
@@ -54,6 +54,17 @@ pub const ALL: &[Builtin] = &[
     total!("to_hex", (number: Int) -> Text, format!("{number:x}")),
     total!("to_hex", (number: Big) -> Text, format!("{number:x}")),
 ];
+
+fn joined(call: &Call) -> Result<ArrayRef> {
+    let [first, second] = [0, 1].map(|at| Input::<Text>::new(&call.args[at]));
+    written(call, |row, out| {
+        let (Some(first), Some(second)) = (first.optional(row), second.optional(row)) else { return Ok(false) };
+        within_limit(out.len() + first.len() + second.len())?;
+        out.extend_from_slice(first.as_bytes());
+        out.extend_from_slice(second.as_bytes());
+        Ok(true)
+    })
+}
 
 fn length(call: &Call) -> Result<ArrayRef> {
     let texts = call.args[0].as_string::<i32>();
@@ -176,6 +187,8 @@ fn split_part<'a>(text: &'a str, separator: &str, nth: i32) -> Result<&'a str> {
     let skipped = nth.unsigned_abs().checked_sub(1).ok_or_else(|| invalid("field position must not be zero"))? as usize;
     let part = match nth {
         _ if separator.is_empty() => (skipped == 0).then_some(text),
+        // Preparing a search for a text takes longer than finding one character.
+        1.. if let &[byte] = separator.as_bytes() => text.split(|it| it == char::from(byte)).nth(skipped),
         1.. => text.split(separator).nth(skipped),
         // Separators that overlap are found from the left, even so.
         _ => text.matches(separator).count().checked_sub(skipped).and_then(|before| text.split(separator).nth(before)),

@@ -19,6 +19,13 @@ pub fn read_hex(text: &[u8]) -> Result<Vec<u8>> {
     Ok(bytes)
 }
 
+/// As `write_hex`, with vectors.
+#[inline]
+pub fn hex_of_16(bytes: [u8; 16]) -> [u8; 32] {
+    let half = |at: usize| if at.is_multiple_of(2) { bytes[at / 2] >> 4 } else { bytes[at / 2] & 15 };
+    std::array::from_fn(half).map(|half| half + if half < 10 { b'0' } else { b'a' - 10 })
+}
+
 pub fn write_hex(bytes: &[u8], out: &mut Vec<u8>) {
     let digit = |half: u8| b"0123456789abcdef"[usize::from(half)];
     out.extend(bytes.iter().flat_map(|byte| [digit(byte >> 4), digit(byte & 15)]));
@@ -62,10 +69,9 @@ pub fn read_uuid(field: &[u8]) -> Result<[u8; 16]> {
 }
 
 pub fn write_uuid(uuid: &[u8], out: &mut Vec<u8>) {
-    for group in [0..4, 4..6, 6..8, 8..10, 10..16] {
-        if group.start > 0 {
-            out.push(b'-');
-        }
-        write_hex(&uuid[group], out);
+    let (digits, mut text) = (hex_of_16(uuid.try_into().expect("a UUID has 16 bytes")), [b'-'; 36]);
+    for (dashes, group) in [0..8, 8..12, 12..16, 16..20, 20..32].into_iter().enumerate() {
+        text[group.start + dashes..group.end + dashes].copy_from_slice(&digits[group]);
     }
+    out.extend_from_slice(&text);
 }

@@ -13,7 +13,7 @@ mod writer;
 use std::sync::atomic::Ordering::Relaxed;
 
 pub use builder::ColumnBuilder;
-pub use bytes::{read_bytea, read_hex, write_hex};
+pub use bytes::{hex_of_16, read_bytea, read_hex, write_hex};
 pub use foreign::admit;
 use model::{Error, Result, SqlState, Type, Value};
 pub use number::{Written, exponent_bytes};

@@ -6,6 +6,7 @@
 mod expr;
 mod from;
 mod identities;
+mod models;
 mod order;
 mod scales;
 mod searches;
@@ -115,6 +116,9 @@ pub fn query(dice: &Dice, relations: &[Relation]) -> Query {
     }
     if let Some(sql) = dice.maybe(15, || generator.search_query()).flatten() {
         return Query { sql, ordered: false, may_fail: false, chooses: true };
+    }
+    if let Some(sql) = dice.maybe(7, || generator.model_query()).flatten() {
+        return Query { sql, ordered: false, may_fail: false, chooses: false };
     }
     Query { chooses: chooses(&relation.sql), sql: relation.sql, ordered, may_fail: generator.may_fail.get() }
 }

@@ -4,7 +4,7 @@
 //! by their hash. A word that is zero in all rows is left out and costs nothing, so the usual key has one or two. The
 //! key's code is its first word, mixed with the others. So once the other words agree, equal codes are equal keys.
 
-use std::{borrow::Cow, hash::BuildHasher, ops::Range};
+use std::{borrow::Cow, ops::Range};
 
 use arrow::{
     array::{ArrayRef, UInt32Array},
@@ -16,7 +16,7 @@ use vectors::Clamped;
 
 use crate::{
     buckets::{Buckets, positions_where, scatter},
-    cells::{CellStore, Cells, are_equal, width_bytes},
+    cells::{CellStore, Cells, are_equal, hash_cell, width_bytes},
 };
 
 /// With its length, a string of this many bytes fills two words.
@@ -141,8 +141,13 @@ impl Keys {
             let (codes, values) = form::as_dictionary(&keys[at]).map_or((None, &keys[at]), |it| (Some(it.0), it.1));
             let (cells, mut long_rows) = (Cells::new(&expression::canonical(values)), Vec::new());
             let (mut low, mut high) = column_words(&cells, &mut long_rows);
-            for row in long_rows.iter().map(|&row| row as usize) {
-                (low[row], high[row]) = (self.hasher.hash_one(cells.get(row)) | LONG_MARK, 0);
+            if let Cells::Varying { bytes, offsets } = &cells {
+                let (bytes, offsets) = (bytes.as_slice(), &offsets[..]);
+                for row in long_rows.iter().map(|&row| row as usize) {
+                    let string = &bytes[offsets[row] as usize..offsets[row + 1] as usize];
+                    low[row] = hash_cell(&self.hasher, 0, string) | LONG_MARK;
+                    high.get_mut(row).into_iter().for_each(|word| *word = 0);
+                }
             }
             if let Some(codes) = codes.map(UInt32Array::values) {
                 low = vectors::gather(&low, codes);
@@ -217,7 +222,7 @@ impl Keys {
     fn compare_strings(&self, strings: &LongStrings, groups: &[u32], is_old: &[bool], differences: &mut [u64]) {
         let KeyColumn { values, is_keyed, .. } = &self.columns[strings.column];
         let rows = vectors::gather(&strings.rows, &positions_where(strings.rows.iter(), |&row| is_old[row as usize]));
-        let stored = Vec::from_iter(rows.iter().map(|&row| values.get(groups[row as usize] as usize)));
+        let stored = values.get_all(&vectors::gather(groups, &rows));
         for (at, row) in rows.into_iter().map(|row| row as usize).enumerate() {
             vectors::prefetch(stored.get(at + PREFETCHED_STRINGS).copied().unwrap_or_default(), 0);
             let canonical = if *is_keyed { long_numeric::key(stored[at]) } else { stored[at] };
@@ -308,6 +313,9 @@ fn column_words(cells: &Cells, long_rows: &mut Vec<u32>) -> (Vec<u64>, Vec<u64>)
             let length_bits = strings().fold(0, |bits, (_, length)| bits | length as u32) as usize;
             if length_bits > SHORT_STRING_BYTES {
                 *long_rows = positions_where(strings(), |(_, length)| length > SHORT_STRING_BYTES);
+            }
+            if long_rows.len() == strings().len() {
+                return (vec![0; long_rows.len()], Vec::new());
             }
             let low =
                 move |(start, length): (usize, usize)| first_bytes(bytes, start, length % 16) << 8 | length as u64;

@@ -6,6 +6,7 @@
 
 mod accumulators;
 mod dense;
+mod funnel;
 mod key_ranges;
 mod keys;
 mod narrow_sums;
@@ -30,6 +31,7 @@ use model::{
 use parking_lot::Mutex;
 
 use self::{
+    funnel::Funnel,
     key_ranges::{Bounds, KeyRanges, widen},
     string_agg::Entries,
     table::Table,
@@ -158,6 +160,8 @@ struct Task {
     level: Level,
     /// How many tables grow side by side.
     sharers: usize,
+    /// The same, without those that stay empty because their worker hands its rows over.
+    tables: AtomicUsize,
     /// States that wait to be merged: spilled ones, and those that the workers hand in at the end.
     partitions: Partitions,
     spills: AtomicUsize,
@@ -184,6 +188,7 @@ impl Task {
             limits: limits.clone(),
             level,
             sharers,
+            tables: sharers.into(),
             partitions,
             spills,
             final_groups,
@@ -197,22 +202,31 @@ impl Task {
     fn start(self, inputs: Vec<Batches>) -> Vec<Batches> {
         let task = Arc::new(self);
         let tickets = Ticket::for_workers(inputs.len()).into_iter().zip(Ticket::for_workers(inputs.len()));
-        inputs.into_iter().zip(tickets).map(|(input, tickets)| task.clone().worker(input, tickets)).collect()
+        let funnels = Funnel::for_workers(&task.spec, inputs.len());
+        let workers = inputs.into_iter().zip(tickets).zip(funnels);
+        workers.map(|((input, tickets), funnel)| task.clone().worker(input, tickets, funnel)).collect()
     }
 
-    fn worker(self: Arc<Self>, input: Batches, (all_read, all_handed_in): (Ticket, Ticket)) -> Batches {
+    fn worker(
+        self: Arc<Self>,
+        input: Batches,
+        (all_read, all_handed_in): (Ticket, Ticket),
+        mut funnel: Funnel,
+    ) -> Batches {
         Box::pin(try_stream! {
             let Self { spec, limits, level, partitions, .. } = &*self;
             let new_table = || Table::new(spec, limits, self.sharers);
-            let (mut input, mut table, mut rows_to_pass) = (even_out(input, limits), new_table(), 0_usize);
-            let is_first_step = !self.partial && level.depth == 0 && self.sharers > 1;
+            let mut input = funnel.with_handed_rows(even_out(input, limits));
+            let (mut table, mut rows_to_pass) = (new_table(), 0_usize);
+            let is_first_step = || !self.partial && level.depth == 0 && self.tables.load(Relaxed) > 1;
             let (mut next_trial_groups, mut rows_to_keep) = (OWN_TRIAL_BATCHES * limits.batch_rows, 0_usize);
             if let Some((bounds, rows)) = &self.expected {
                 table.expect(bounds, *rows);
             }
             while let Some(batch) = input.next().await {
-                let batch = batch?;
-                if is_first_step && table.groups() >= next_trial_groups {
+                let Some(batch) = funnel.hand_over(spec, batch?, &self.tables).await else { continue };
+                table.share_among(self.tables.load(Relaxed));
+                if is_first_step() && table.groups() >= next_trial_groups {
                     next_trial_groups = 2 * table.groups();
                     rows_to_keep = if table.is_futile() { table.rows() * PASSED_PER_TRIED_ROW } else { 0 };
                 }
@@ -255,6 +269,7 @@ impl Task {
                 }
             }
             drop(input);
+            funnel.end_rows();
             if spec.keys.is_empty() && !self.partial {
                 table.ensure_one_group();
             }
@@ -276,7 +291,10 @@ impl Task {
             for states in table.into_states() {
                 let states = states?;
                 if complete {
-                    yield states;
+                    match funnel.share(states) {
+                        Some(states) => yield states,
+                        None => memory::let_woken_task_run().await,
+                    }
                     continue;
                 }
                 // A few groups are merged by one worker, and many by all.
@@ -294,6 +312,9 @@ impl Task {
                 yield_if_due().await;
             }
 
+            while let Some(states) = funnel.next_shared().await {
+                yield states;
+            }
             if !all_handed_in.all_arrive().await {
                 return;
             }
@@ -306,7 +327,7 @@ impl Task {
     }
 
     fn has_tried_enough(&self, table: &Table) -> bool {
-        let most_bytes = || self.limits.account.share_bytes() / FUTILE_SHARE_DIVISOR / self.sharers;
+        let most_bytes = || self.limits.account.share_bytes() / FUTILE_SHARE_DIVISOR / self.tables.load(Relaxed);
         let is_large = || table.held_bytes() > self.limits.floor_bytes && table.held_bytes() > most_bytes();
         self.partial && table.is_futile() && (table.groups() >= TRIAL_GROUPS || is_large())
     }

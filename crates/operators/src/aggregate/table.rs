@@ -73,6 +73,10 @@ impl<'a> Table<'a> {
         }
     }
 
+    pub fn share_among(&mut self, tables: usize) {
+        self.budget.share_among(tables);
+    }
+
     /// See `DenseGroups::expecting`.
     pub fn expect(&mut self, bounds: &[(i64, i64)], rows: usize) {
         self.dense = DenseGroups::expecting(bounds, rows);

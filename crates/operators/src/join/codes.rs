@@ -1,6 +1,6 @@
 //! Every key, of however many columns, becomes one 64-bit code, so that one kind of table serves all joins.
 
-use std::hash::{BuildHasher, Hasher};
+use std::hash::BuildHasher;
 
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use hashbrown::DefaultHashBuilder;
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     buckets::{NO_CODE, NONE},
-    cells::{Cells, are_equal, bounds_of, is_integer, map_integers, nulls_of},
+    cells::{Cells, are_equal, bounds_of, hash_cell, is_integer, map_integers, nulls_of},
 };
 
 /// A stored key is asked for this many rows before it is compared.
@@ -82,14 +82,7 @@ fn add_hashes(key: &ArrayRef, hasher: &DefaultHashBuilder, codes: &mut [u64]) {
     #[inline(always)]
     fn add<'a>(cells: impl Iterator<Item = &'a [u8]>, hasher: &DefaultHashBuilder, codes: &mut [u64]) {
         for (code, cell) in codes.iter_mut().zip(cells) {
-            let mut state = hasher.build_hasher();
-            state.write_u64(*code ^ (cell.len() as u64).rotate_right(16));
-            let mut write = |word: &[u8; 16]| state.write_u128(u128::from_ne_bytes(*word));
-            match cell.last_chunk() {
-                Some(last) => cell[..cell.len() - 1].as_chunks().0.iter().chain([last]).for_each(&mut write),
-                None => state.write(cell),
-            }
-            *code = state.finish() >> 1;
+            *code = hash_cell(hasher, *code, cell) >> 1;
         }
     }
     let null_rows = nulls_of(key).map_or(Vec::new(), |nulls| model::form::positions(&!nulls.inner()));

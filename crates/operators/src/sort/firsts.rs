@@ -23,11 +23,14 @@ use crate::{
     batch::{Projection, even_out},
     limits::Limits,
     window::shares,
-    workers::{merge, yield_if_due},
+    workers::{merge, spread, yield_if_due},
 };
 
 /// If more than half of this many rows are among the first of their partitions, looking at more is a waste.
 const TRIAL_ROWS: usize = 1 << 16;
+
+/// Dealing rows into shares copies each twice, which takes about as long as a second worker saves.
+const MOST_WORKERS_OF_ONE_TABLE: usize = 2;
 
 /// Each worker keeps the leaders among its own rows. It may deliver too many, so it never spills: when memory is refused,
 /// it delivers what it holds and starts anew.
@@ -66,55 +69,63 @@ pub fn roughly(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limit
 
 /// One row of each partition.
 pub fn exactly(plan: &Plan, top: &TopOfEach, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
-    let columns: Arc<[Column]> = plan.inputs[0].columns.clone().into();
+    let columns = plan.inputs[0].columns.clone();
     let (rule, projection) = (Rule::new(top, &columns)?, Projection::new(&columns, &plan.columns)?);
-    let (own_columns, own_top, sharers) = (columns.clone(), Arc::new(top.clone()), limits.workers);
-    let compute = move |input: Vec<Batches>, limits: &Limits| {
-        let firsts = by_hashing(merge(input), rule.clone(), own_top.clone(), own_columns.clone(), limits, sharers);
-        Ok(even_out(projection.clone().stream(firsts), limits))
+    let firsts = Arc::new(Firsts { rule, top: top.clone(), columns });
+    let found = match limits.workers <= MOST_WORKERS_OF_ONE_TABLE {
+        true => spread(vec![firsts.by_hashing(merge(input), limits, None)], limits.workers),
+        false => firsts.in_shares(input, limits)?,
     };
-    match limits.workers == 1 {
-        true => Ok(vec![compute(input, limits)?]),
-        false => shares::run(&columns, &top.partition, input, limits, move |input, _, limits| compute(input, limits)),
-    }
+    Ok(found.into_iter().map(|found| even_out(projection.clone().stream(found), limits)).collect())
 }
 
-/// If memory is refused, the leaders so far are sorted together with the rest of the input, which can spill.
-fn by_hashing(
-    input: Batches,
+struct Firsts {
     rule: Arc<Rule>,
-    top: Arc<TopOfEach>,
-    columns: Arc<[Column]>,
-    limits: &Limits,
-    sharers: usize,
-) -> Batches {
-    let (mut input, limits) = (even_out(input, limits), limits.clone());
-    Box::pin(try_stream! {
-        let (mut leaders, mut budget, mut refused) = (Leaders::new(&rule), limits.budget(sharers), None);
-        while let Some(batch) = input.try_next().await? {
-            if !leaders.try_make_room(&batch, &mut budget) {
-                refused = Some(batch);
-                break;
+    top: TopOfEach,
+    columns: Vec<Column>,
+}
+
+impl Firsts {
+    fn in_shares(self: Arc<Self>, input: Vec<Batches>, limits: &Limits) -> Result<Vec<Batches>> {
+        let (firsts, sharers) = (self.clone(), Some(limits.workers));
+        let compute = move |input, _, limits: &Limits| Ok(firsts.clone().by_hashing(merge(input), limits, sharers));
+        shares::run(&self.columns, &self.top.partition, input, limits, compute)
+    }
+
+    /// If memory is refused, the leaders so far and the rest of the input are dealt into shares, which can spill. A share,
+    /// which has `sharers` beside it, is sorted instead.
+    fn by_hashing(self: Arc<Self>, input: Batches, limits: &Limits, sharers: Option<usize>) -> Batches {
+        let (mut input, limits) = (even_out(input, limits), limits.clone());
+        Box::pin(try_stream! {
+            let (mut leaders, mut budget, mut refused) = (Leaders::new(&self.rule), limits.budget(sharers.unwrap_or(1)), None);
+            while let Some(batch) = input.try_next().await? {
+                if !leaders.try_make_room(&batch, &mut budget) {
+                    refused = Some(batch);
+                    break;
+                }
+                leaders.push(batch)?;
             }
-            leaders.push(batch)?;
-        }
-        budget.resize(leaders.held_bytes());
-        let mut firsts = stream::iter(leaders.finish(false)).boxed();
-        if let Some(refused) = refused {
-            let mut so_far = Spool::new(&limits.account);
-            so_far.spill()?;
+            budget.resize(leaders.held_bytes());
+            let mut firsts = stream::iter(leaders.finish(false)).boxed();
+            if let Some(refused) = refused {
+                let mut so_far = Spool::new(&limits.account);
+                so_far.spill()?;
+                while let Some(batch) = firsts.try_next().await? {
+                    so_far.push(model::form::flatten_batch(batch))?;
+                    yield_if_due().await;
+                }
+                budget.resize(0);
+                let all = so_far.finish().read().chain(stream::iter([Ok(refused)])).chain(input).boxed();
+                firsts = match sharers {
+                    Some(_) => by_sorting(all, &self.top, &self.columns, &limits)?,
+                    None => merge(self.in_shares(vec![all], &limits)?),
+                };
+            }
             while let Some(batch) = firsts.try_next().await? {
-                so_far.push(model::form::flatten_batch(batch))?;
-                yield_if_due().await;
+                yield batch;
             }
-            budget.resize(0);
-            let all = so_far.finish().read().chain(stream::iter([Ok(refused)])).chain(input).boxed();
-            firsts = by_sorting(all, &top, &columns, &limits)?;
-        }
-        while let Some(batch) = firsts.try_next().await? {
-            yield batch;
-        }
-    })
+        })
+    }
 }
 
 fn by_sorting(input: Batches, top: &TopOfEach, columns: &[Column], limits: &Limits) -> Result<Batches> {

@@ -10,7 +10,7 @@ use model::{
 };
 
 use crate::{
-    costing::{common::CommonValues, span::Span},
+    costing::{common::CommonValues, span::Span, values::may_merge_values},
     prepare::conditions::hashes_as,
     search::partitioning::column_of,
 };
@@ -23,6 +23,12 @@ const TEXT_SHARE: f64 = 0.4;
 
 /// A column follows Zipf's law if its value of this rank is still far commoner than the average one.
 const ZIPF_RANK: usize = 4;
+
+/// Zipf's law is taken to leave room for other rows only if it falls short by more than this factor, since shares are sampled.
+const ZIPF_SLACK: f64 = 1.5;
+
+/// Months are not evenly spaced, so on the wire they take about what their days would.
+const STEP_BITS: f64 = 5.0;
 
 /// Nobody asks for the rows without a match in the belief that there are none. So an anti join keeps this share at least.
 const LEAST_UNMATCHED: f64 = 0.05;
@@ -380,6 +386,17 @@ impl Estimate {
     }
 
     fn computed(&self, column: Column, expr: &Expr) -> ColumnEstimate {
+        let like_sources = self.like_sources(column, expr);
+        match self.most_values(expr).filter(|&most| most < like_sources.distinct) {
+            Some(most) => {
+                let range_bits = like_sources.range_bits.map(|bits| bits.min(most.log2() + STEP_BITS));
+                ColumnEstimate { distinct: most, domain: most, range_bits, zipf: 0.0, ..like_sources }
+            }
+            None => ColumnEstimate { guessed: like_sources.guessed || may_merge_values(expr), ..like_sources },
+        }
+    }
+
+    fn like_sources(&self, column: Column, expr: &Expr) -> ColumnEstimate {
         let sources = expr.columns();
         let guess = ColumnEstimate::guess(column, self.rows);
         let distinct = match (expr, &sources[..]) {
@@ -454,7 +471,9 @@ impl Estimate {
         let skewed = columns.filter(|it| it.zipf > 0.0).map(|it| {
             let others = (groups / it.distinct).max(1.0);
             let sure = (it.zipf * rows / nodes / others).clamp(1.0, it.distinct);
-            others * sure * (1.0 + (it.distinct / sure).ln())
+            // Where a few values are common and the rest are not rare, the law accounts for only a part of the rows.
+            let even_share = (1.0 - it.null_share - ZIPF_SLACK * it.zipf * (1.0 + it.distinct.ln())).max(0.0);
+            others * sure * (1.0 + (it.distinct / sure).ln()) + drawn(groups, even_share * rows / nodes)
         });
         (skewed.fold(uniform, f64::min) * nodes).max(groups).min(self.rows)
     }
@@ -486,7 +505,15 @@ impl Estimate {
                 }
                 _ => guess.range_bits,
             };
-            ColumnEstimate { range_bits, guessed: false, source: Some(calls[0].output.id), ..guess }
+            let mut result = ColumnEstimate { range_bits, guessed: false, source: Some(calls[0].output.id), ..guess };
+            // An extreme is one of its argument's values.
+            if let (Aggregate::Min | Aggregate::Max, &[argument]) = (call.function, &call.args[..]) {
+                let own = self.of(argument);
+                (result.distinct, result.domain) = (own.distinct.min(guess.source_rows), own.domain);
+                (result.width_bytes, result.compressed_share) = (own.width_bytes, own.compressed_share);
+                (result.span, result.domain_span, result.guessed) = (own.span, own.domain_span, own.guessed);
+            }
+            result
         };
         Self { rows, most_rows: self.most_rows, columns: columns.iter().map(estimate).collect() }
     }

@@ -8,3 +8,4 @@ pub mod resize;
 pub mod searched;
 pub mod selectivity;
 pub mod span;
+mod values;

@@ -17,4 +17,5 @@ pub mod repeats;
 pub mod stars;
 pub mod stored;
 pub mod tree;
+mod unread;
 pub mod windows;

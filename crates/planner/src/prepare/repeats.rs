@@ -17,6 +17,7 @@ use crate::prepare::{
     conditions::{hashes_as, join_key},
     stored::Stored,
     tree::{Lowering, window_reads},
+    unread::drop_unread_join,
 };
 
 /// Counts of distinct values are estimates. A column with more than this share of its table's rows may well be a key.
@@ -31,6 +32,8 @@ impl Lowering<'_> {
     /// Each column has one producer, so what one input adds to `read` says nothing of another's columns.
     fn visit(&mut self, node: &mut Logical, read: &mut HashSet<Column>, counted: bool) {
         model::interrupt::poll();
+        drop_unread_join(node, read, counted);
+        self.count_flags(node);
         self.choose_any_partner(node, read);
         self.compare_with_extremes(node);
         self.send_keys_first(node, read);

@@ -55,11 +55,12 @@ pub enum Kind {
 }
 
 impl LogicalNode {
-    /// Whether its rows are the groups of an aggregation.
-    pub fn is_grouped(&self) -> bool {
+    /// Whether the keys that a join wants can spare it work: its rows come from groups, or from partitions of a window.
+    pub fn takes_keys(&self) -> bool {
         match &self.kind {
-            Kind::Filter(input, _) | Kind::Map(input, _) => input.is_grouped(),
-            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.is_grouped()),
+            Kind::Filter(input, _) | Kind::Map(input, _) => input.takes_keys(),
+            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.takes_keys()),
+            Kind::Window(_, windowing) => !windowing.window.partition.is_empty(),
             kind => matches!(kind, Kind::Aggregate(..)),
         }
     }

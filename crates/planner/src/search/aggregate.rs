@@ -18,6 +18,12 @@ use crate::{
 /// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
 const SURE_ROWS: f64 = 4096.0;
 
+/// A frame sends a wide key that repeats only once, so partial results that leave more of the rows save few bytes.
+const FUTILE_SHARE: f64 = 0.75;
+
+/// That of a UUID.
+const WIDE_KEY_BYTES: f64 = 16.0;
+
 impl Search<'_> {
     pub fn aggregate(
         &self,
@@ -72,7 +78,13 @@ impl Search<'_> {
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
         }
-        if let Some(merges) = merges {
+        // Hashing and copying wide keys takes as long as shuffling them, which a few rows less do not make up for.
+        let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= WIDE_KEY_BYTES;
+        let is_futile = |key: &Column| {
+            hardly_repeats(key) && input.estimate.partial_groups(&[*key], input.nodes()) > FUTILE_SHARE * input.rows()
+        };
+        if let Some(merges) = merges.filter(|_| !(is_founded && keys.iter().any(is_wide) && keys.iter().any(is_futile)))
+        {
             let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
             plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
         }

@@ -132,7 +132,7 @@ impl Search<'_> {
             let rows = self.knowledge.corrected(Origin::Relations { graph: graph.id, set: 1 << at }, &estimate);
             if rows != estimate.rows {
                 choices = choices.iter().map(|it| it.with_rows(rows)).collect();
-            } else if !learned.keys.is_empty() && node.is_grouped() && self.uses(Technique::PassedKeys) {
+            } else if !learned.keys.is_empty() && node.takes_keys() && self.uses(Technique::PassedKeys) {
                 choices = self.plan_reduced(node, &learned, &estimate);
             }
             Group { set: 1 << at, rows, choices }

@@ -98,7 +98,7 @@ impl Search<'_> {
                 if let Kind::Window(below, windowing) = &input.kind
                     && Self::keeps_first_rows(windowing, condition) =>
             {
-                self.first_rows((below, windowing), condition, columns)
+                self.first_rows((below, windowing), condition, columns, learned)
             }
             Kind::Filter(input, condition) => each(input, learned, &|input| self.filtered(input, condition, columns)),
             Kind::Map(input, exprs) => each(input, &learned.below(exprs), &|input| {
@@ -124,7 +124,7 @@ impl Search<'_> {
                 let inputs = self.plan(input, &Learned { keys: vec![], ..learned.below(&grouping.exprs) });
                 inputs.iter().flat_map(|input| self.aggregate(input, grouping, columns, &learned)).collect()
             }
-            Kind::Window(input, windowing) => self.windows(input, windowing, columns),
+            Kind::Window(input, windowing) => self.windows(input, windowing, columns, learned),
             Kind::Limit(limit) => self.limit_or_trial(limit, columns),
             Kind::Turns(turns) => self.limit_in_turns(turns, columns),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {

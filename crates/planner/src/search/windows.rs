@@ -33,8 +33,14 @@ const LEAST_KEYS_FIRST_ROWS: f64 = 32_768.0;
 const RETURNED_ROW: f64 = 4.0;
 
 impl Search<'_> {
-    pub fn windows(&self, input: &LogicalNode, windowing: &Windowing, columns: &[Column]) -> Choices {
-        let mut inputs = self.plan(input, &Learned::default());
+    pub fn windows(
+        &self,
+        input: &LogicalNode,
+        windowing: &Windowing,
+        columns: &[Column],
+        learned: &Learned,
+    ) -> Choices {
+        let (mut inputs, passed) = self.window_input(input, windowing, learned);
         let mut readings = windowing.keys_first.as_ref();
         if let Some(pieces) = &windowing.pieces {
             match self.in_pieces(inputs.best(), windowing.id, pieces, columns) {
@@ -44,7 +50,8 @@ impl Search<'_> {
             }
         }
         let plans = |input: &Arc<Candidate>, columns: &[Column]| {
-            let gathered = self.by_partition(input, windowing);
+            let inputs = self.with_passed_keys(input, &passed);
+            let gathered = inputs.iter().flat_map(|input| self.by_partition(input, windowing)).collect_vec();
             gathered.iter().map(|input| self.window_here(input, &windowing.window, columns)).collect_vec()
         };
         let keys_first = readings.and_then(|readings| self.keys_first(readings, columns, plans));
@@ -59,23 +66,35 @@ impl Search<'_> {
         (input, windowing): (&LogicalNode, &Windowing),
         condition: &Expr,
         columns: &[Column],
+        learned: &Learned,
     ) -> Choices {
         let outputs = windowing.window.calls.iter().map(|call| call.output).collect_vec();
         let (of_ranks, others): (Vec<_>, Vec<_>) =
             condition.clone().conjuncts().into_iter().partition(|it| reads_only(it, &outputs));
         let wanted = columns.iter().copied().chain(others.iter().flat_map(Expr::columns)).unique().collect_vec();
-        let (of_ranks, inputs) = (Expr::all(of_ranks), self.plan(input, &Learned::default()));
-        let mut plans = inputs.iter().flat_map(|input| self.ranked(input, windowing, &of_ranks, &wanted)).collect_vec();
-        if let Some(readings) = &windowing.keys_first {
-            plans.extend(
-                self.keys_first(readings, &wanted, |narrow, found| self.ranked(narrow, windowing, &of_ranks, found)),
-            );
-        }
+        let (of_ranks, (inputs, passed)) = (Expr::all(of_ranks), self.window_input(input, windowing, learned));
+        let ranked = |input: &Arc<Candidate>, columns: &[Column]| {
+            let inputs = self.with_passed_keys(input, &passed);
+            inputs.iter().flat_map(|input| self.ranked(input, windowing, &of_ranks, columns)).collect_vec()
+        };
+        let mut plans = inputs.iter().flat_map(|input| ranked(input, &wanted)).collect_vec();
+        plans.extend(windowing.keys_first.as_ref().and_then(|readings| self.keys_first(readings, &wanted, ranked)));
         if others.is_empty() {
             return plans.into_iter().collect();
         }
         let filtered = |plan: Arc<Candidate>| self.filtered(&plan, &Expr::all(others.clone()), columns);
         plans.into_iter().map(filtered).collect()
+    }
+
+    /// The plans of a window's input, and the keys that are still to be passed to it.
+    ///
+    /// A window reads only its own partition, so whole partitions may go. Any other row counts for those beside it.
+    fn window_input(&self, input: &LogicalNode, windowing: &Windowing, learned: &Learned) -> (Choices, Learned) {
+        let partition = if self.uses(Technique::PassedKeys) { &windowing.window.partition[..] } else { &[] };
+        let mut learned = learned.of_groups(partition);
+        // Keys do most at the lowest of several windows or aggregations.
+        let keys = if input.takes_keys() { vec![] } else { std::mem::take(&mut learned.keys) };
+        (self.plan(input, &learned), Learned { conditions: vec![], keys })
     }
 
     /// Whether `first_rows` can plan this filter above this window.

@@ -1,7 +1,7 @@
 //! What held results tell of the rows of another relation that can matter: its keys must be among theirs.
 //!
 //! A few literal keys become a condition, which prunes shards and pages. Any number can go below a subquery's
-//! aggregation as a semi join, so that only the groups that will be joined are moved.
+//! aggregation or window as a semi join, so that only the groups or partitions that will be joined are moved.
 
 use std::sync::Arc;
 
@@ -113,7 +113,7 @@ impl Search<'_> {
         let (node, whole, plan) = (&graph.relations[at].node, subquery.choices.best(), source.choices.cheapest(false)?);
         let stage = STAGE_BYTES * self.owners.len() as f64;
         let is_worth =
-            subquery.set.is_power_of_two() && node.is_grouped() && whole.cost * (1.0 - share) > SHUFFLE_STAGES * stage;
+            subquery.set.is_power_of_two() && node.takes_keys() && whole.cost * (1.0 - share) > SHUFFLE_STAGES * stage;
         let is_new = || self.knowledge.held(origin).is_none() && !self.knowledge.has_given_up(origin);
         let is_allowed =
             self.context.settings.is_free() && self.uses(Technique::PassedKeys) && self.passes.get() < MAX_PASSES;
