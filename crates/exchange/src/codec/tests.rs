@@ -227,6 +227,28 @@ fn an_encoder_that_keeps_the_order_does_so_where_another_would_be_smaller() {
 }
 
 #[test]
+fn a_key_that_repeats_now_and_then_is_sent_once() {
+    const ROWS: u64 = 4096;
+    for ty in [Type::Uuid, Type::Text] {
+        let key = |row| match (remix(row, 3) % (3 * ROWS / 2), ty) {
+            (..200, _) => Value::Null,
+            (key, Type::Uuid) => Value::Bytes([1, 2].map(|seed| remix(key, seed).to_be_bytes()).concat()),
+            (key, _) => Value::Text(format!("id-{:x}{:016x}", remix(key, 1), remix(key, 2))),
+        };
+        let columns = vec![
+            Arc::new(Int64Array::from_iter_values((0..ROWS).map(|row| remix(row, 4) as i64))) as ArrayRef,
+            Value::to_array(ty, &Vec::from_iter((0..ROWS).map(key))),
+        ];
+        let rows = batch(&[Type::BigInt, ty], columns, ROWS as usize);
+        let frame = Encoder::new(ClusterVersion::V7, false).with_keys(&[1]).encode(&rows).unwrap();
+        assert_eq!(sorted_rows(&decode(&frame, rows.schema_ref()).unwrap()), sorted_rows(&rows));
+        // Seven rows in ten have a new key.
+        let key_bits = frame.len() as f64 * 8.0 / ROWS as f64 - 64.0;
+        assert!(key_bits < 100.0, "{key_bits}");
+    }
+}
+
+#[test]
 fn keys_take_little_more_than_their_entropy() {
     const ROWS: u64 = 4096;
     let wide = |row| u128::from(remix(row, 1)) << 64 | u128::from(remix(row, 2));

@@ -111,6 +111,47 @@ async fn ordered_keys_and_unique_ones_are_summed_rightly_in_full_batches() {
     expect_in_full_batches(&relation(9000, |at| at % 2000), calls.to_vec(), &[0..4500, 4500..9000]).await;
 }
 
+/// Either worker may have no rows, or start with few keys and go on to many.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_workers_that_share_a_table_of_texts_lose_no_group_even_if_it_spills() {
+    let mut case = Case::new(0);
+    let columns = [Type::Text, Type::Integer].map(|ty| case.column(ty));
+    let sum = AggregateCall {
+        function: Aggregate::Sum,
+        args: vec![columns[1]],
+        order: vec![],
+        output: case.column(Type::BigInt),
+    };
+    let merge = AggregateCall { function: sum.function.merge().unwrap(), args: vec![sum.output], ..sum.clone() };
+    let row =
+        |at: i64| vec![Value::Text(format!("{:030}", if at < 3000 { at % 3 } else { at % 19_001 })), Value::Int(at)];
+    let input = Relation { columns: columns.into(), rows: (0..45_000).map(row).collect() };
+    let (all, keys) = (input.batch(), columns[..1].to_vec());
+    let expected = group_by(&input, &keys, std::slice::from_ref(&sum));
+    for (shares, budget_bytes, partial) in [
+        ([0..30_000, 30_000..45_000], 1 << 30, false),
+        ([0..0, 0..45_000], 1 << 30, false),
+        ([0..3000, 3000..45_000], 1 << 30, true),
+        ([9000..45_000, 0..9000], 1 << 30, false),
+        ([0..3000, 3000..45_000], 1 << 20, false),
+        ([0..30_000, 30_000..45_000], 1 << 20, true),
+    ] {
+        let aggregation = Aggregation { keys: keys.clone(), calls: vec![sum.clone()], partial };
+        let plan = plan(Operator::Aggregate(aggregation), [&input.columns[..]], &expected.columns);
+        let account = Governor::new(budget_bytes, std::env::temp_dir()).unwrap().account();
+        let batches =
+            |rows: std::ops::Range<usize>| Vec::from_iter(rows.step_by(3000).map(|at| Ok(all.slice(at, 3000))));
+        let streams = shares.map(|rows| stream::iter(batches(rows)).boxed()).into();
+        let outputs = crate::run(&plan, vec![streams], &crate::Context { account, workers: 2 }).unwrap();
+        let batches: Vec<_> = crate::merge(outputs).try_collect().await.unwrap();
+        let mut found = Relation { columns: plan.columns.clone(), rows: batches.iter().flat_map(rows_of).collect() };
+        if partial {
+            found = group_by(&found, &keys, std::slice::from_ref(&merge));
+        }
+        assert_same(&sorted(found.project(&plan.columns)), &sorted(expected.project(&plan.columns)), &plan);
+    }
+}
+
 /// `input` must have a column of every type.
 pub(super) fn any_call(case: &mut Case, input: &Relation) -> AggregateCall {
     let any = case.pick(&input.columns);

@@ -99,9 +99,10 @@ impl Lowering<'_> {
     }
 }
 
-/// The scan, with its filter, from which `column` comes through joins that do not read it.
+/// The scan or the reader of a shared result, with its filter, from which `column` comes through joins that do not read it.
 fn scan_of(node: &mut Logical, column: Column) -> Option<&mut Logical> {
-    let is_scan = |node: &Logical| matches!(node, Logical::Scan { source: Source::Table(_), .. });
+    let is_scan =
+        |node: &Logical| matches!(node, Logical::Scan { source: Source::Table(_), .. } | Logical::Shared { .. });
     node.columns().contains(&column).then_some(())?;
     if is_scan(node) || matches!(node, Logical::Filter { input, .. } if is_scan(input)) {
         return Some(node);

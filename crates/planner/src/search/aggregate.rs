@@ -78,15 +78,16 @@ impl Search<'_> {
         if merges.is_none() || is_founded {
             plans.extend(self.regroup(&input, keys).iter().map(|moved| finish(moved, calls)));
         }
-        // Hashing and copying wide keys takes as long as shuffling them, which a few rows less do not make up for.
-        let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= WIDE_KEY_BYTES;
-        let is_futile = |key: &Column| {
-            hardly_repeats(key) && input.estimate.partial_groups(&[*key], input.nodes()) > FUTILE_SHARE * input.rows()
-        };
-        if let Some(merges) = merges.filter(|_| !(is_founded && keys.iter().any(is_wide) && keys.iter().any(is_futile)))
-        {
+        if let Some(merges) = merges {
             let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
-            plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+            // Hashing and copying wide keys takes as long as shuffling them, which a few bytes less do not make up for.
+            let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= WIDE_KEY_BYTES;
+            let bytes = |it: &Candidate| it.rows() * cost::encoded_row_bytes(&it.estimate, it.rows() / it.nodes());
+            let saves_little =
+                partial.rows() > FUTILE_SHARE * input.rows() && bytes(&partial) > FUTILE_SHARE * bytes(&input);
+            if !(is_founded && saves_little && keys.iter().any(is_wide)) {
+                plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+            }
         }
         plans
     }
