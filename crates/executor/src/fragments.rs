@@ -106,7 +106,7 @@ fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Resul
             let origin = client_rows::table_columns(job, &participant).map_or(Origin::Query, |_| Origin::Client);
             fill(
                 Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin, columns: plan.columns.len() },
-                pipelines.fragment(plan)?,
+                pipelines.fragment_in_any_form(plan)?,
             )
             .boxed()
         }

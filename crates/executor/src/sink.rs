@@ -76,6 +76,7 @@ impl Sink for Write {
         if self.columns == table.columns.len() + 2 && self.must_inline {
             return Err(crate::fetch::guards::too_much());
         } else if self.columns == table.columns.len() + 2 {
+            let rows = model::form::flatten_stream(rows);
             let written = node.shards.write_with_ids(snapshot, table, *intent, rows, account).await?;
             return Ok(Report { written, ..Report::default() });
         }

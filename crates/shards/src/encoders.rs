@@ -94,7 +94,7 @@ impl Encoders {
         let mut rows = rows.into_iter();
         while let Some((dealt, part)) = rows.next() {
             let part = part.copy(&dealt.batch)?;
-            let batch = model::form::flatten_batch(part.rows);
+            let batch = storage::storable(&part.rows);
             check_rows(&self.table, &batch)?;
             collector.add_to_sketches(&batch)?;
             writer.push(&self.table, &batch)?;

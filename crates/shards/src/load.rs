@@ -237,11 +237,11 @@ pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(Recor
     if batch.num_columns() == width {
         return Ok((batch.clone(), None));
     }
-    let deleted = filter_record_batch(batch, &is_not_null(batch.column(width))?)?;
-    let hashes = Int64Array::from_iter_values(row_hashes(table, &deleted).into_iter().map(|hash| hash as i64));
-    let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
+    let hashes = Int64Array::from_iter_values(row_hashes(table, batch).into_iter().map(|hash| hash as i64));
+    let vector = vec![batch.column(width).clone(), batch.column(width + 1).clone(), Arc::new(hashes)];
+    let vector = RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?;
     let rows = filter_record_batch(&batch.project(&Vec::from_iter(0..width))?, batch.column(width + 2).as_boolean())?;
-    Ok((rows, Some(RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?)))
+    Ok((rows, Some(filter_record_batch(&vector, &is_not_null(batch.column(width))?)?)))
 }
 
 /// For `Written::dropped_rows`.
@@ -251,12 +251,16 @@ pub(crate) fn dropped_rows(table: &Table, batch: &RecordBatch) -> u64 {
 
 pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {
     check_not_null(table, batch)?;
-    expression::check_row_lengths(batch.columns())
+    // A dictionary has several rows for each entry, so it counts for more than its longest one.
+    if memory::batch_bytes(batch) <= expression::value_limit_bytes() {
+        return Ok(());
+    }
+    expression::check_row_lengths(model::form::flatten_batch(batch.clone()).columns())
 }
 
 fn check_not_null(table: &Table, batch: &RecordBatch) -> Result<()> {
     let mut columns = table.columns.iter().zip(batch.columns());
-    let Some((column, _)) = columns.find(|(column, values)| column.not_null && values.null_count() > 0) else {
+    let Some((column, _)) = columns.find(|(column, values)| column.not_null && values.logical_null_count() > 0) else {
         return Ok(());
     };
     let (column, table) = (&column.name, &table.name);

@@ -41,6 +41,7 @@ impl Shards {
         account: &Account,
         workers: usize,
     ) -> Result<Written> {
+        let input = input.map_ok(|batch| storage::storable(&batch)).boxed();
         let alone = |input| {
             let load = Load::new(self, snapshot, table, intent, account).with_origin(origin);
             self.fill_alone(load, in_order(table, input, account))

@@ -34,18 +34,16 @@ impl Collector {
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = &model::form::flatten_batch(batch.clone());
         self.add_to_sketches(batch).map(|()| self.add_to_sample(batch))
     }
 
     /// One half of `add`. Collectors that have each done one half for the same rows merge into a whole one.
     pub fn add_to_sample(&mut self, batch: &RecordBatch) {
-        self.sample.add(&model::form::flatten_batch(batch.clone()));
+        self.sample.add(batch);
     }
 
     /// The other half.
     pub fn add_to_sketches(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = &model::form::flatten_batch(batch.clone());
         let counters = (ALL_COUNTERS / self.columns.len().max(1)).clamp(1, COUNTERS);
         for (sketch, column) in self.columns.iter_mut().zip(batch.columns()) {
             memory::check()?;

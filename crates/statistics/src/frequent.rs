@@ -43,8 +43,10 @@ impl Frequent {
         let stride = hashes.len().div_ceil(DRAWN_ROWS).max(sparsest);
         // The row is random within its stride, so that a pattern in the rows cannot hide from the draw.
         let drawn = (0..hashes.len()).step_by(stride).map(|at| at + range_of(remix(at as u64, earlier_rows), stride));
+        let nulls = array.logical_nulls();
+        let is_valid = |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row));
         let mut drawn: Vec<_> =
-            drawn.filter(|&row| row < hashes.len() && array.is_valid(row)).map(|row| (hashes[row], row)).collect();
+            drawn.filter(|&row| row < hashes.len() && is_valid(row)).map(|row| (hashes[row], row)).collect();
         drawn.sort_unstable_by_key(|&(hash, _)| hash);
 
         self.counters.sort_unstable_by_key(|counter| counter.hash);

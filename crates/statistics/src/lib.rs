@@ -13,4 +13,4 @@ mod sketch;
 pub use collector::Collector;
 pub use prefix::Prefix;
 pub use range::Range;
-pub use sketch::Sketch;
+pub use sketch::{Sketch, used_entries};

@@ -112,6 +112,10 @@ impl Sample {
 /// Its strings together take at most `strings_bytes`. `values` are those of an earlier row, whose texts are filled again.
 fn encode_row(batch: &RecordBatch, row: usize, strings_bytes: usize, values: &mut [Value]) -> Vec<u8> {
     for (value, column) in values.iter_mut().zip(batch.columns()) {
+        let (column, row) = match model::form::as_dictionary(column) {
+            Some((codes, entries)) if codes.is_valid(row) => (entries, codes.value(row) as usize),
+            _ => (column, row),
+        };
         match (&mut *value, column.as_string_opt::<i32>().filter(|texts| texts.is_valid(row))) {
             (Value::Text(old), Some(texts)) => {
                 let text = texts.value(row);

@@ -1,5 +1,5 @@
 use arrow::array::{Array, ArrayRef, AsArray};
-use model::{ColumnStats, Value, hash::key_hashes};
+use model::{ColumnStats, Result, Value, form, hash::key_hashes};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
@@ -60,7 +60,13 @@ impl Sketch {
         self.add_watching(array, COUNTERS);
     }
 
+    /// A dictionary of texts is read as it is.
     pub(crate) fn add_watching(&mut self, array: &ArrayRef, counters: usize) {
+        if let Some(entries) = self.add_coded(array, counters) {
+            self.range = Range::union((self.nulls < self.rows, self.range.take()), (true, Range::of(&entries)));
+            return self.count(array);
+        }
+        let array = &form::flatten(array);
         if array.null_count() < array.len() {
             let hashes = key_hashes(std::slice::from_ref(array), array.len());
             match array.nulls() {
@@ -70,9 +76,26 @@ impl Sketch {
             self.frequent.add(array, &hashes, self.rows, counters);
             self.range = Range::union((self.nulls < self.rows, self.range.take()), (true, Range::of(array)));
         }
-        self.rows += array.len() as u64;
-        self.nulls += array.null_count() as u64;
         self.bytes += memory_bytes(array) as u64;
+        self.count(array);
+    }
+
+    /// Gives the entries that some row has. None, with nothing added, unless those are texts and there are any.
+    fn add_coded(&mut self, array: &ArrayRef, counters: usize) -> Option<ArrayRef> {
+        let (entries, codes) = used_entries(array).ok()??;
+        let lengths = Vec::from_iter(entries.as_string_opt::<i32>()?.offsets().lengths().map(|length| length as u32));
+        let hashes = key_hashes(std::slice::from_ref(&entries), entries.len());
+        hashes.iter().for_each(|&hash| self.distinct.add(hash));
+        let (nulls, mut lengths) = (array.logical_nulls(), vectors::gather(&lengths, &codes));
+        nulls.iter().flat_map(|nulls| form::positions(&!nulls.inner())).for_each(|row| lengths[row as usize] = 0);
+        self.bytes += vectors::fold(&lengths, 0, |sum, length| sum + u64::from(length) + 4);
+        self.frequent.add(array, &vectors::gather(&hashes, &codes), self.rows, counters);
+        Some(entries)
+    }
+
+    fn count(&mut self, array: &ArrayRef) {
+        self.rows += array.len() as u64;
+        self.nulls += array.logical_null_count() as u64;
     }
 
     pub fn merge(&mut self, other: &Self) {
@@ -128,6 +151,27 @@ impl<'de> Deserialize<'de> for Sketch {
     }
 }
 
+/// The entries of a dictionary that some row has and that are not NULL, and each row's place among them. A NULL has any.
+///
+/// None if it is no dictionary, or has only NULLs.
+pub fn used_entries(array: &ArrayRef) -> Result<Option<(ArrayRef, Vec<u32>)>> {
+    let Some((codes, entries)) = form::as_dictionary(array) else { return Ok(None) };
+    let (mut places, mut used) = (vec![0; entries.len()], Vec::new());
+    match codes.nulls() {
+        Some(nulls) => nulls.valid_indices().for_each(|row| places[codes.value(row) as usize] = 1),
+        None => codes.values().iter().for_each(|&code| places[code as usize] = 1),
+    }
+    for (entry, place) in (0..).zip(&mut places) {
+        let is_used = *place == 1 && entries.is_valid(entry as usize);
+        *place = if is_used { used.len() as u32 } else { 0 };
+        used.extend(is_used.then_some(entry));
+    }
+    if used.is_empty() {
+        return Ok(None);
+    }
+    Ok(Some((model::take(entries, &used.into())?, vectors::gather(&places, codes.values()))))
+}
+
 fn memory_bytes(array: &dyn Array) -> usize {
     let offsets = match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>(), array.as_fixed_size_binary_opt()) {
         (Some(text), ..) => text.value_offsets(),
@@ -156,6 +200,21 @@ mod tests {
         keys.chunks(8192).for_each(|keys| sketch.add(&(Arc::new(Int64Array::from(keys.to_vec())) as ArrayRef)));
         let bytes = model::encode(&sketch);
         (model::decode(&bytes).unwrap(), bytes.len())
+    }
+
+    #[test]
+    fn every_form_gives_the_same_sketch() {
+        for (rows, nulls_one_in) in [(1, 1), (40, 1), (40, 3), (3000, 7), (3000, u64::MAX)] {
+            let text =
+                |row| (!remix(row, 1).is_multiple_of(nulls_one_in)).then(|| "é".repeat((remix(row, 2) % 9) as usize));
+            let texts: ArrayRef = Arc::new(arrow::array::StringArray::from_iter((0..rows + 5).map(text)));
+            let sketch = |form: form::Form| {
+                let mut sketch = Sketch::default();
+                sketch.add(&form.example(&texts).slice(5, rows as usize));
+                sketch
+            };
+            assert_eq!(sketch(form::Form::Dictionary), sketch(form::Form::Flat));
+        }
     }
 
     #[test]

@@ -2,13 +2,15 @@ use std::cell::RefCell;
 
 use arrow::{
     array::{Array, ArrayRef, BooleanArray, UInt32Array},
+    buffer::OffsetBuffer,
     compute::{concat, filter},
 };
 use bytes::Bytes;
-use model::Result;
+use model::{Result, dictionary::unite, form};
 use statistics::Range;
 
 use crate::{
+    coded,
     dictionary::{Dictionary, Strings},
     index::{Bounds, Encoding, Extent, Page},
     packing::{pack_keys, put_varint},
@@ -45,8 +47,12 @@ pub(crate) struct FinishedChunk {
 impl ChunkWriter {
     /// Once `most_pending` arrays wait, they are joined into one.
     pub fn push(&mut self, array: &ArrayRef, most_pending: usize) -> Result<()> {
+        let offsets = match coded::lengths(array) {
+            Some(lengths) => Some(OffsetBuffer::from_lengths(lengths.into_iter().map(|length| length as usize))),
+            None => strings_of(array).map(|(offsets, _)| offsets),
+        };
         let mut start = 0;
-        while let Some((offsets, _)) = strings_of(array).filter(|_| start < array.len()) {
+        while let Some(offsets) = offsets.as_ref().filter(|_| start < array.len()) {
             let bytes_until = |end: i32| (end - offsets[start]) as usize;
             let room = PAGE_BYTES.saturating_sub(self.pending_string_bytes);
             let rows = offsets[start + 1..].partition_point(|&end| bytes_until(end) <= room);
@@ -94,10 +100,31 @@ impl ChunkWriter {
         self.pending.push(array);
     }
 
+    /// If it is a dictionary, only its codes are NULL.
     fn take_pending(&mut self) -> Result<ArrayRef> {
         self.pending_memory_bytes = 0;
         let pending = std::mem::take(&mut self.pending);
+        if let Some(parts) = pending.iter().map(|array| form::as_dictionary(array)).collect::<Option<Vec<_>>>()
+            && let Some(united) = unite(&pending, parts.iter().map(|(_, entries)| entries.len()).sum(), PAGE_BYTES)
+                .filter(|united| united.logical_null_count() < united.len())
+        {
+            return Ok(united);
+        }
+        let pending = Vec::from_iter(pending.iter().map(form::flatten));
         Ok(concat(&pending.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+    }
+
+    /// The key of each value, and the strings that are new in the dictionary. No value is NULL.
+    fn keys_of(&mut self, values: &ArrayRef) -> Result<Option<(Vec<u32>, ArrayRef)>> {
+        let used = statistics::used_entries(values)?;
+        let cells = used.as_ref().map_or(values, |(entries, _)| entries);
+        let Some((offsets, bytes)) = strings_of(cells) else { return Ok(None) };
+        let Some((keys, new_cells)) = self.dictionary.keys_of(Strings { offsets: &offsets, bytes }, values.len())
+        else {
+            return Ok(None);
+        };
+        let keys = if let Some((_, codes)) = &used { vectors::gather(&keys, codes) } else { keys };
+        Ok(Some((keys, model::take(cells, &UInt32Array::from(new_cells))?)))
     }
 
     fn seal_page(&mut self) -> Result<()> {
@@ -109,7 +136,7 @@ impl ChunkWriter {
 
         // Parquet's definition levels: one bit-packed run, which is Arrow's bitmap, or one run of ones or of zeros.
         let mut body = Vec::new();
-        let values = match rows.nulls().filter(|nulls| nulls.null_count() > 0) {
+        let mut values = match rows.nulls().filter(|nulls| nulls.null_count() > 0) {
             Some(nulls) if nulls.null_count() == rows.len() => {
                 put_varint((rows.len() as u64) << 1, &mut body);
                 body.push(0);
@@ -127,15 +154,16 @@ impl ChunkWriter {
             }
         };
         let (has_nulls, levels_bytes) = (values.len() < rows.len(), body.len());
-        let keys = strings_of(&values)
-            .and_then(|(offsets, bytes)| self.dictionary.keys_of(Strings { offsets: &offsets, bytes }));
         // The bounds already hold for the strings that the dictionary had.
-        let (encoding, unseen) = match keys {
-            Some((keys, new_rows)) => {
+        let (encoding, unseen) = match self.keys_of(&values)? {
+            Some((keys, unseen)) => {
                 pack_keys(keys, &mut body);
-                (Encoding::Keys, model::take(&values, &UInt32Array::from(new_rows))?)
+                (Encoding::Keys, unseen)
             }
-            None => (page::encode(&values, &mut body), values.clone()),
+            None => {
+                values = form::flatten(&values);
+                (page::encode(&values, &mut body), values.clone())
+            }
         };
         self.bounds.widen(Bounds { has_nulls, has_values: !unseen.is_empty(), range: Range::of(&unseen) });
 

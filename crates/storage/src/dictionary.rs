@@ -58,13 +58,16 @@ impl Strings<'_> {
 }
 
 impl Dictionary {
-    /// The key of each string, and the rows whose strings are new. None if too many of them differ.
-    pub fn keys_of(&mut self, strings: Strings) -> Option<(Vec<u32>, Vec<u32>)> {
+    /// The key of each string, and the rows whose strings are new. None if too many differ for the `values` that they
+    /// stand for, which are more than they if they are the entries of a dictionary.
+    pub fn keys_of(&mut self, strings: Strings, values: usize) -> Option<(Vec<u32>, Vec<u32>)> {
         if self.is_closed || strings.rows() == 0 {
             return None;
         }
         let (count, bytes) = (self.count, self.page.len());
-        let keys = (count > 0 || self.may_repeat(strings)).then(|| self.add(strings)).flatten();
+        let keys = (count > 0 || values > strings.rows() || self.may_repeat(strings))
+            .then(|| self.add(strings, values))
+            .flatten();
         if keys.is_none() {
             self.page.truncate(bytes);
             self.page.shrink_to_fit();
@@ -82,7 +85,7 @@ impl Dictionary {
         (self.count, self.page)
     }
 
-    fn add(&mut self, strings: Strings) -> Option<(Vec<u32>, Vec<u32>)> {
+    fn add(&mut self, strings: Strings, values: usize) -> Option<(Vec<u32>, Vec<u32>)> {
         let (mut keys, mut new_rows) = (Vec::with_capacity(strings.rows()), Vec::new());
         for row in 0..strings.rows() {
             let (prefix, hash) = self.identify(strings, row);
@@ -96,7 +99,7 @@ impl Dictionary {
                 continue;
             }
             let (key, start) = (self.count as u32, page.len() + LENGTH_BYTES);
-            if new_rows.len() > strings.rows() / 2 || start + string.len() >= DICTIONARY_BYTES {
+            if new_rows.len() > values / 2 || start + string.len() >= DICTIONARY_BYTES {
                 return None;
             }
             page.extend_from_slice(&(string.len() as u32).to_le_bytes());
@@ -146,13 +149,13 @@ impl Dictionary {
 
 #[cfg(test)]
 mod tests {
-    use arrow::array::StringArray;
+    use arrow::array::{Array, StringArray};
 
     use super::*;
 
     fn keys_of(dictionary: &mut Dictionary, strings: impl Iterator<Item = String>) -> Option<Vec<u32>> {
         let array = StringArray::from_iter_values(strings);
-        Some(dictionary.keys_of(Strings { offsets: array.value_offsets(), bytes: array.value_data() })?.0)
+        Some(dictionary.keys_of(Strings { offsets: array.value_offsets(), bytes: array.value_data() }, array.len())?.0)
     }
 
     #[test]

@@ -7,6 +7,7 @@
 
 mod chunk_reader;
 mod chunk_writer;
+mod coded;
 mod column_cache;
 mod decoded;
 mod deletions;
@@ -34,6 +35,7 @@ mod sync_queue;
 #[cfg(test)]
 mod tests;
 
+pub use coded::storable;
 pub use deletions::{RowSet, row_ids};
 pub use disk::{Disk, Fingerprint, damaged};
 pub use foreign::Extremes;

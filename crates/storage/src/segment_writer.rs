@@ -27,6 +27,7 @@ use crate::{
     chunk_writer::{ChunkWriter, FinishedChunk},
     index::{Bounds, Chunk, Encoding, Extent, Group, Index, Page, SUMMARIZED_COLUMNS, Summary},
     page::{decoded_bytes, parquet_type},
+    storable,
 };
 
 /// A row group is what a scan prunes, decodes and hands to a worker at once, so it is one batch.
@@ -139,7 +140,7 @@ impl SegmentWriter {
 
     /// `batch` has all of the table's columns, in order. Push one of its `slices` at a time, and ask `is_full` after each.
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let batch = &model::form::flatten_batch(batch.clone());
+        let batch = &storable(batch);
         let mut start = 0;
         while start < batch.num_rows() {
             let rows = (GROUP_ROWS - self.group.rows).min(batch.num_rows() - start);
@@ -236,9 +237,12 @@ impl SegmentWriter {
 }
 
 impl GroupWriter {
-    /// `batch` is flat, and must not take the group past `GROUP_ROWS`.
+    /// `batch` is `storable`, and must not take the group past `GROUP_ROWS`.
     pub fn push(&mut self, table: &Table, batch: &RecordBatch) -> Result<()> {
-        let types = batch.columns().iter().map(|column| column.data_type().clone());
+        let types = batch.columns().iter().map(|column| match model::form::as_dictionary(column) {
+            Some((_, entries)) => entries.data_type().clone(),
+            None => column.data_type().clone(),
+        });
         if !types.eq(table.columns.iter().map(|column| column.ty.arrow())) {
             return Err(Error::internal(format!("rows for table {} have the wrong types", table.name)));
         }
@@ -276,7 +280,7 @@ impl EncodedGroup {
 
 /// Consecutive parts of the batch, none of which takes a writer far past its limits.
 pub fn slices(batch: &RecordBatch) -> impl Iterator<Item = RecordBatch> {
-    let (batch, mut start) = (model::form::flatten_batch(batch.clone()), 0);
+    let (batch, mut start) = (storable(batch), 0);
     std::iter::from_fn(move || {
         let mut rows = Some(batch.num_rows() - start).filter(|&rows| rows > 0)?;
         while rows > 1 && rows_bytes(&batch, start..start + rows) > SLICE_BYTES {
