@@ -65,6 +65,10 @@ pub(crate) fn strings_of(array: &dyn Array) -> Option<(OffsetBuffer<i32>, &[u8])
 
 /// What these rows take in a batch, NULL or not.
 pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
+    if model::form::as_dictionary(array).is_some() {
+        let lengths = crate::coded::lengths(&array.slice(rows.start, rows.len())).expect("only texts stay coded");
+        return vectors::fold(&lengths, 0, |sum, length| sum + length as usize) + rows.len() * size_of::<i32>();
+    }
     if let Some(offsets) = array.as_binary_opt::<i64>().map(|long| long.value_offsets()) {
         return (offsets[rows.end] - offsets[rows.start]) as usize + rows.len() * size_of::<i64>();
     }
@@ -305,12 +309,6 @@ fn string_array(ty: Type, offsets: OffsetBuffer<i32>, bytes: Buffer, nulls: Opti
     Ok(match ty.physical() {
         Physical::Bytes => Arc::new(BinaryArray::try_new(offsets, bytes, nulls)?),
         Physical::KeyedBytes => long_numeric::from_bytes(BinaryArray::try_new(offsets, bytes, nulls)?),
-        _ if vectors::fold(&bytes, 0_u8, |all, byte| all | byte).is_ascii() => {
-            let (offsets, bytes, nulls) = BinaryArray::try_new(offsets, bytes, nulls)?.into_parts();
-            // SAFETY: any part of ASCII is UTF-8.
-            #[expect(unsafe_code, reason = "Arrow would also look at the first byte of every string")]
-            Arc::new(unsafe { StringArray::new_unchecked(offsets, bytes, nulls) })
-        }
-        _ => Arc::new(StringArray::try_new(offsets, bytes, nulls)?),
+        _ => Arc::new(model::checked_texts(offsets, bytes, nulls)?),
     })
 }
