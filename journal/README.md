@@ -450,3 +450,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2942](2942-ids-for-views.md) Ids for views and partitions
 - [3020](3020-merges-at-the-end-of-a-parallel-load.md) Merges at the end of a parallel load
 - [3021](3021-what-small-nodes-gain-from-warmth.md) Packs stay open, and what else was tried for cold nodes
+- [3160](3160-a-subscription-is-fenced-by-its-position.md) A subscription is fenced by its position
+- [3161](3161-folding-changes.md) A round of changes is one statement for each table
