@@ -119,7 +119,8 @@ async fn spill_space_is_taken_back_from_the_user_who_holds_most() {
     let (hog, rows) =
         (log_in(&cluster, 1, "hog", "pw").await.unwrap(), WIDE_GROUPS.replace("count(*)", "*").replace("DISTINCT", ""));
     hog.run(&format!("SET shardline.query_memory = '4MB'; BEGIN; DECLARE c CURSOR FOR {rows}; FETCH 1 FROM c")).await;
-    known_bug::shows("no user can keep spill space from another", admin.simple_query(WIDE_GROUPS).await.is_ok());
+    assert_eq!(admin.row(WIDE_GROUPS).await, "150000");
+    assert_eq!(hog.state("MOVE ALL FROM c").await, "53100");
 }
 
 #[tokio::test]

@@ -26,11 +26,18 @@ pub enum Room {
     /// Nothing: it is a short statement of a transaction that writes, and goes before its tenant's queries.
     /// Since `ClusterVersion::V7`.
     Writer,
+    /// As `Percent`, for a heavy statement that writes a table. Such statements leave tickets and room to queries.
+    /// Since `ClusterVersion::V8`.
+    Background(u8),
 }
 
 impl Room {
     pub fn is_alone(self) -> bool {
         matches!(self, Self::Alone | Self::Exclusive)
+    }
+
+    pub fn is_background(self) -> bool {
+        matches!(self, Self::Background(_))
     }
 }
 

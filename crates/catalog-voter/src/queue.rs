@@ -28,6 +28,12 @@ const MOST_USERS_AT_STANDSTILL: usize = 8;
 /// One that is to run alone stops waiting for earlier statements when none of them has ended for this many ticks.
 const ALONE_PATIENCE_TICKS: usize = timeouts::WAIT_TO_RUN_ALONE.as_secs() as usize;
 
+/// Against a query, the writes that are running count for at most this much of the room. They may last for hours.
+const BACKGROUND_PERCENT: usize = 50;
+
+/// One tenant's heavy writes get half of the tickets, or this many: a second one uses the cores while the first waits.
+const LEAST_BACKGROUND_TICKETS: usize = 2;
+
 /// Who may run, and who is next. Each class has its own admission tickets. The next goes to the tenant who holds
 /// fewest for its weight. While one tenant holds all, perhaps for ever, there is one more for somebody else. If several do,
 /// that one comes after a wait. Statements that need much memory or spill space also share the `Room`, by the same rules.
@@ -161,20 +167,31 @@ impl Line {
         // Every call for a snapshot comes here, and most of them find the line as the last one left it.
         let is_free = lent < self.tickets.available();
         let mut waiting = self.tickets.claims(Waiting).map(|it| &it.key).dedup();
-        if !is_free && waiting.all(|tenant| self.tickets.held_by(tenant) > 0) {
+        // Writes that hold all tickets let one query in beside them, whoever's it is.
+        let only_writes_run = !is_free
+            && self.tickets.claims(Holding).next().is_some()
+            && self.tickets.claims(Holding).all(|it| it.value.room.is_background());
+        if !is_free && !only_writes_run && waiting.all(|tenant| self.tickets.held_by(tenant) > 0) {
             return None;
         }
         let holders = self.tickets.claims(Holding).collect_vec();
         let tenants = holders.iter().map(|it| &it.key).dedup().count();
         let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && tenants < MOST_USERS_AT_STANDSTILL;
-        if !is_free && tenants != 1 && !is_stuck {
+        let has_spare = tenants == 1 || is_stuck;
+        if !is_free && !has_spare && !only_writes_run {
             return None;
         }
         let is_full = holders.iter().filter(|it| it.value.gives_way).count() >= self.giving_tickets;
         let has_ticket = |it: &Entry| {
             let own = self.tickets.held_by(&it.key);
+            let is_query = !it.value.gives_way && !it.value.room.is_background();
             it.value.concurrency.is_none_or(|most| own < most.into())
-                && if is_free { !(it.value.gives_way && is_full) } else { own == 0 }
+                && !self.has_enough_writes(it, &holders)
+                && if is_free {
+                    !(it.value.gives_way && is_full)
+                } else {
+                    own == 0 && has_spare || only_writes_run && is_query
+                }
         };
         // A tenant's later statements stay behind one that is to run alone, or its turn might never come.
         let alone = holders.iter().copied().chain(self.tickets.claims(Waiting)).filter(|it| it.value.room.is_alone());
@@ -182,7 +199,13 @@ impl Line {
         let is_ready = |it: &Entry| has_ticket(it) && first_alone.get(&it.key).is_none_or(|&first| it.id <= first);
         // So that smaller statements cannot pass a large one for ever, free room goes only to the next that needs any.
         let next_for_room = self.tickets.in_turn(|it| self.percent(it) > 0 && is_ready(it)).first().copied();
-        let has_room = |it: &Entry| self.has_room(it, &holders, Some(it.id) == next_for_room);
+        // While writes have some of it, a query does not wait behind further ones.
+        let next_query = holders.iter().any(|it| it.value.room.is_background() && self.percent(it) > 0).then(|| {
+            let is_large_query = |it: &Entry| self.percent(it) > 0 && !it.value.room.is_background();
+            self.tickets.in_turn(|it| is_large_query(it) && is_ready(it)).first().copied()
+        });
+        let is_next = |it: &Entry| [next_for_room, next_query.flatten()].contains(&Some(it.id));
+        let has_room = |it: &Entry| self.has_room(it, &holders, is_next(it));
         // Others go before one that would shut them out.
         let ready = self.tickets.in_turn(|it| is_ready(it) && has_room(it));
         let next = ready.into_iter().min_by_key(|&id| self.tickets[id].value.room == Room::Exclusive)?;
@@ -199,11 +222,19 @@ impl Line {
         self.tickets.claims(Waiting).find(|it| is_writer(it) && it.key == *tenant).map(|it| it.id)
     }
 
+    fn has_enough_writes(&self, waiter: &Entry, holders: &[&Entry]) -> bool {
+        let writes = holders.iter().filter(|it| it.key == waiter.key && it.value.room.is_background());
+        waiter.value.room.is_background()
+            && writes.count() >= self.tickets.limits.common.div_ceil(2).max(LEAST_BACKGROUND_TICKETS)
+    }
+
     /// A ticket includes its own part of a node, so only a statement that needs more is counted.
     fn percent(&self, entry: &Entry) -> usize {
         match entry.value.room {
-            Room::Percent(percent) if usize::from(percent) * self.tickets.limits.common <= 100 => 0,
-            Room::Percent(percent) => percent.into(),
+            Room::Percent(percent) | Room::Background(percent) => match usize::from(percent) {
+                percent if percent * self.tickets.limits.common <= 100 => 0,
+                percent => percent,
+            },
             Room::Alone | Room::Exclusive => 100,
             Room::Writer => 0,
         }
@@ -216,8 +247,11 @@ impl Line {
         if self.percent(waiter) == 0 {
             return true;
         }
-        let large = || holders.iter().filter(|it| self.percent(it) > 0);
-        let fits = is_next && large().map(|it| self.percent(it)).sum::<usize>() + self.percent(waiter) <= 100;
+        let is_passed = |it: &Entry| it.value.room.is_background() && matches!(waiter.value.room, Room::Percent(_));
+        let passed: usize = holders.iter().filter(|it| is_passed(it)).map(|it| self.percent(it)).sum();
+        let large = || holders.iter().filter(|it| self.percent(it) > 0 && !is_passed(it));
+        let taken = large().map(|it| self.percent(it)).sum::<usize>() + passed.min(BACKGROUND_PERCENT);
+        let fits = is_next && taken + self.percent(waiter) <= 100;
         if waiter.value.room.is_alone() {
             let awaits_short =
                 waiter.value.room == Room::Exclusive && Some(waiter.value.ticks) <= self.oldest_short_ticks;
@@ -397,6 +431,31 @@ mod tests {
         hog.remove(0);
         queue.advance();
         assert_eq!(words(&hog), [Granted; 3]);
+    }
+
+    #[test]
+    fn writes_that_fill_the_room_leave_half_of_it_to_the_queries_of_their_own_user() {
+        let mut queue = queue();
+        let mut writes = needing("ann", &mut queue, &[Room::Background(50); 3]);
+        let mut queries = needing("ann", &mut queue, &[Room::Percent(25); 3]);
+        assert_eq!([words(&writes), words(&queries)], [[Granted, Granted, Wait]; 2]);
+        // Once no write has any room, the next has its turn before later queries.
+        drop((writes.drain(..2), queries.drain(..2)));
+        queue.advance();
+        assert_eq!([words(&writes), words(&queries)], [[Granted]; 2]);
+    }
+
+    #[test]
+    fn writes_leave_tickets_to_the_queries_of_their_own_user() {
+        let (mut wide, mut narrow) = (queue(), queue());
+        let writes = needing("ann", &mut wide, &[Room::Background(0); 5]);
+        assert_eq!(words(&writes), [Granted, Granted, Granted, Granted, Wait]);
+        assert_eq!(words(&claim(&mut wide, Class::Heavy, 5)), [Granted, Granted, Granted, Granted, Wait]);
+
+        let write = Claim { room: Room::Background(0), ..Claim::new("ann", Class::Heavy, false) };
+        let writes = [(); 3].map(|()| narrow.claim(write.clone()));
+        let queries = claim(&mut narrow, Class::Heavy, 2);
+        assert_eq!((words(&writes), words(&queries)), (vec![Granted, Granted, Wait], vec![Granted, Wait]));
     }
 
     #[test]

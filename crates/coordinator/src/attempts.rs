@@ -179,7 +179,7 @@ impl Run {
             (planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node()) * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
             let needs = planned.planner.needs();
-            self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor);
+            self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor, planned.planner.writes());
         }
         let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));

@@ -59,6 +59,7 @@ impl Run {
             &view.snapshot,
             view.intent.is_some(),
         );
+        account.spill_for(&ticket.tenant());
         Self {
             scope,
             view,

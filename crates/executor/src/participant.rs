@@ -1,7 +1,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Segment, Snapshot};
-use memory::{Account, Reservation, Spooled, Tenancy};
+use memory::{Account, Priority, Reservation, Spooled, Tenancy};
 use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
@@ -61,13 +61,14 @@ impl Participant {
     ) -> Result<Arc<Self>> {
         let assignment = node.assignments(snapshot.shard_map(), &terms.avoided)?.within(terms.replica_group)?;
         node.shards.suspect(&terms.avoided);
+        let priority = if terms.write.is_some() { Priority::Background } else { Priority::Foreground };
         let participant = Arc::new(Self {
             node: node.clone(),
             exchanges: node
                 .exchanges
                 .attempt(terms.id, account.clone(), assignment.clone())
                 .at_version(snapshot.cluster_version()),
-            tenancy: terms.tenant.as_ref().map(|tenant| account.join(tenant)),
+            tenancy: terms.tenant.as_ref().map(|tenant| account.join(tenant, priority)),
             terms,
             snapshot,
             assignment,

@@ -163,6 +163,13 @@ impl TemporaryFile {
         })
     }
 
+    /// Frees its blocks.
+    pub fn truncate(&self) -> Result<()> {
+        let file = self.file().clone();
+        let truncate = move || file.set_len(0);
+        if USES_HELPER.get() { on_helper(truncate) } else { Ok(file_call(truncate)?) }
+    }
+
     fn file(&self) -> &Arc<File> {
         self.0.as_ref().expect("it is taken only when this is dropped")
     }

@@ -13,7 +13,7 @@ use model::{Result, Tenant};
 use parking_lot::Mutex;
 
 use crate::{
-    Backstop, SpillFile, Spooled, Tenancy, Watch, crowding,
+    Backstop, Priority, SpillFile, Spooled, Tenancy, Watch, crowding,
     file_calls::await_lock,
     hot_cache::Spare,
     loans::Loans,
@@ -317,12 +317,18 @@ impl Account {
     }
 
     /// Its memory, and the tasks that are spawned for it from now on, count as this tenant's.
-    pub fn join(&self, tenant: &Tenant) -> Arc<Tenancy> {
-        let tenancy = self.0.governor.tenants.join(tenant);
+    pub fn join(&self, tenant: &Tenant, priority: Priority) -> Arc<Tenancy> {
+        let tenancy = self.0.governor.tenants.join(tenant, priority);
+        self.spill_for(tenant);
         *self.0.demand.tenancy.lock() = Arc::downgrade(&tenancy);
         self.0.spilled.was_squeezed.store(false, Relaxed);
         self.0.demand.has_quota.store(tenant.limits.memory_mib.is_some(), Relaxed);
         tenancy
+    }
+
+    /// Its spill files count as this tenant's. They can take room from a tenant who has more, and lose theirs to one who has less.
+    pub fn spill_for(&self, tenant: &Tenant) {
+        self.0.spilled.tenant.get_or_init(|| tenant.clone());
     }
 
     pub(crate) fn tenancy(&self) -> Option<Arc<Tenancy>> {

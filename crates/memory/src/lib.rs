@@ -4,6 +4,7 @@
 
 #![cfg_attr(test, allow(clippy::disallowed_methods, reason = "tests spawn as they like"))]
 
+mod background;
 mod backstop;
 mod cache;
 mod ceiling;
@@ -23,10 +24,12 @@ pub mod record;
 mod slice;
 mod spawn;
 mod spill_file;
+mod spill_shares;
 mod spool;
 mod tenants;
 mod watch;
 
+pub use background::Priority;
 pub use backstop::{Allocator, Backstop};
 pub use cache::Cache;
 pub use ceiling::{allocating, freed, transferred};

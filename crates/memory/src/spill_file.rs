@@ -1,17 +1,19 @@
 use std::{
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use arrow::buffer::{Buffer, MutableBuffer};
-use model::{Error, Result, SqlState};
+use model::{Error, Result, SqlState, Tenant};
+use parking_lot::Mutex;
 
 use crate::{
     FileDescriptor, crowding,
     file_calls::{TemporaryFile, disk_space},
+    spill_shares,
 };
 
 /// Others are in a statement's way if they keep this part of the quota from it.
@@ -20,11 +22,19 @@ const CROWD_DIVISOR: u64 = 32;
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
 pub struct SpillFile {
-    file: TemporaryFile,
+    blocks: Arc<Blocks>,
     _descriptor: FileDescriptor,
     bytes: u64,
     disk: Arc<Disk>,
     account: Arc<Spilled>,
+}
+
+/// The part of a file that another tenant's statement can take away. Every later read and write of it fails.
+#[derive(Debug)]
+struct Blocks {
+    file: TemporaryFile,
+    /// What counts against the quota. None once it has been taken.
+    counted_bytes: Mutex<Option<u64>>,
 }
 
 /// What one account has written to spill files.
@@ -34,6 +44,9 @@ pub(crate) struct Spilled {
     open_bytes: AtomicU64,
     /// It was short of memory while another statement held some, so it may have spilled more than it would alone.
     pub was_squeezed: AtomicBool,
+    /// Without one, it neither takes room from others nor loses its own.
+    pub tenant: OnceLock<Tenant>,
+    files: Mutex<Vec<Weak<Blocks>>>,
 }
 
 /// Where one piece lies in a spill file, and what it must be found to hold.
@@ -57,11 +70,14 @@ pub(crate) struct Disk {
     pub quota_bytes: AtomicU64,
     pub follows_free_space: AtomicBool,
     pub used_bytes: AtomicU64,
+    /// The accounts that have had a file.
+    accounts: Mutex<Vec<Weak<Spilled>>>,
 }
 
 impl Disk {
     pub fn new(dir: PathBuf) -> Self {
-        Self { dir, quota_bytes: u64::MAX.into(), follows_free_space: false.into(), used_bytes: 0.into() }
+        let (quota_bytes, accounts) = (u64::MAX.into(), Mutex::default());
+        Self { dir, quota_bytes, follows_free_space: false.into(), used_bytes: 0.into(), accounts }
     }
 
     /// Before each write, since other nodes may be spilling to the same disk. Fails if the bytes would eat into its reserve.
@@ -82,11 +98,40 @@ impl Disk {
         let grown = |used: u64| Some(used + bytes).filter(|&used| used <= self.quota_bytes.load(Relaxed));
         self.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok()
     }
+
+    /// Empties the files of the statement or cursor that must make room for `asker`. Says whether to ask again.
+    fn take_back(&self, asker: &Spilled, bytes: u64) -> Result<bool> {
+        let Some(tenant) = asker.tenant.get() else { return Ok(false) };
+        // It is held until the room is free, or several threads would each find a loser for one shortage.
+        let accounts = self.accounts.lock();
+        if self.used_bytes.load(Relaxed) + bytes <= self.quota_bytes.load(Relaxed) {
+            return Ok(true);
+        }
+        let known = Vec::from_iter(accounts.iter().filter_map(Weak::upgrade).filter(|it| it.tenant.get().is_some()));
+        let holders = Vec::from_iter(known.iter().filter_map(|it| Some((it.tenant.get()?, it.open_bytes.load(Relaxed)))));
+        let Some(loser) = spill_shares::loser(tenant, bytes, &holders).map(|at| &known[at]) else { return Ok(false) };
+        let files = Vec::from_iter(loser.files.lock().iter().filter_map(Weak::upgrade));
+        let freed_bytes: u64 = files.iter().map(|blocks| self.release(blocks, loser)).sum();
+        drop(accounts);
+        files.iter().try_for_each(|blocks| blocks.file.truncate())?;
+        Ok(freed_bytes > 0)
+    }
+
+    fn release(&self, blocks: &Blocks, account: &Spilled) -> u64 {
+        let bytes = blocks.counted_bytes.lock().take().unwrap_or(0);
+        self.used_bytes.fetch_sub(bytes, Relaxed);
+        account.open_bytes.fetch_sub(bytes, Relaxed);
+        bytes
+    }
 }
 
 impl SpillFile {
     pub(crate) fn new(disk: Arc<Disk>, account: Arc<Spilled>, _descriptor: FileDescriptor) -> Result<Self> {
-        Ok(Self { file: TemporaryFile::new_in(&disk.dir)?, _descriptor, bytes: 0, disk, account })
+        let blocks = Arc::new(Blocks { file: TemporaryFile::new_in(&disk.dir)?, counted_bytes: Some(0).into() });
+        if enlist(&account.files, &blocks) {
+            enlist(&disk.accounts, &account);
+        }
+        Ok(Self { blocks, _descriptor, bytes: 0, disk, account })
     }
 
     pub fn bytes(&self) -> u64 {
@@ -112,7 +157,11 @@ impl SpillFile {
 
     fn use_quota(&self, bytes: u64) -> Result<()> {
         self.disk.look_for_room(bytes)?;
-        if !self.disk.try_use(bytes) {
+        self.check_not_taken()?;
+        while !self.disk.try_use(bytes) {
+            if self.disk.take_back(&self.account, bytes)? {
+                continue;
+            }
             let quota_bytes = self.disk.quota_bytes.load(Relaxed);
             let error = Error::new(SqlState::DISK_FULL, format!("spill files exceed the quota of {quota_bytes} bytes"))
                 .with_hint("Make the query's joins, groups or sorts smaller, run it later, or add nodes.");
@@ -124,12 +173,23 @@ impl SpillFile {
     }
 
     fn write(&mut self, piece: &[u8]) -> Result<Extent> {
+        let bytes = piece.len() as u64;
+        if let Some(counted_bytes) = &mut *self.blocks.counted_bytes.lock() {
+            *counted_bytes += bytes;
+            self.account.open_bytes.fetch_add(bytes, Relaxed);
+        } else {
+            self.disk.used_bytes.fetch_sub(bytes, Relaxed);
+            return Err(taken());
+        }
         let extent = Extent::of(piece, self.bytes)?;
-        self.bytes += piece.len() as u64;
-        self.account.ever_bytes.fetch_add(piece.len() as u64, Relaxed);
-        self.account.open_bytes.fetch_add(piece.len() as u64, Relaxed);
-        self.file.write_all_at(piece, extent.offset)?;
+        self.bytes += bytes;
+        self.account.ever_bytes.fetch_add(bytes, Relaxed);
+        self.blocks.file.write_all_at(piece, extent.offset)?;
         Ok(extent)
+    }
+
+    fn check_not_taken(&self) -> Result<()> {
+        self.blocks.counted_bytes.lock().map(drop).ok_or_else(taken)
     }
 
     /// The buffer is aligned for any Arrow array.
@@ -141,7 +201,8 @@ impl SpillFile {
     /// For a small piece that must be read although its statement has been stopped.
     pub fn read_even_if_stopped(&self, extent: Extent) -> Result<Buffer> {
         let mut piece = MutableBuffer::from_len_zeroed(extent.bytes as usize);
-        self.file.read_exact_at(&mut piece, extent.offset)?;
+        let read = self.blocks.file.read_exact_at(&mut piece, extent.offset);
+        self.check_not_taken().and(read)?;
         if crc32fast::hash(&piece) != extent.checksum {
             return Err(Error::new(SqlState::IO_ERROR, "a spill file is damaged: wrong checksum")
                 .with_hint("Run the statement again, and check the node's disk."));
@@ -152,9 +213,22 @@ impl SpillFile {
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        self.disk.used_bytes.fetch_sub(self.bytes, Relaxed);
-        self.account.open_bytes.fetch_sub(self.bytes, Relaxed);
+        self.disk.release(&self.blocks, &self.account);
     }
+}
+
+/// Lists it once, and says whether it is the only one.
+fn enlist<T>(list: &Mutex<Vec<Weak<T>>>, item: &Arc<T>) -> bool {
+    let mut list = list.lock();
+    list.retain(|other| other.strong_count() > 0 && other.as_ptr() != Arc::as_ptr(item));
+    list.push(Arc::downgrade(item));
+    list.len() == 1
+}
+
+fn taken() -> Error {
+    let error = Error::new(SqlState::DISK_FULL, "its spill space was taken back for another user")
+        .with_detail("The quota was full, and this was the largest statement or cursor of the user who held most of it.");
+    crowding::marked(error, true)
 }
 
 #[cfg(test)]
@@ -166,12 +240,36 @@ mod tests {
     fn a_piece_that_the_disk_has_changed_or_lost_is_an_error() {
         let mut spill = Governor::new(0, std::env::temp_dir()).unwrap().account().spill_file().unwrap();
         let [flipped, sound, lost] = [[1; 100], [2; 100], [3; 100]].map(|piece| spill.append(&piece).unwrap());
-        spill.file.write_all_at(&[0], flipped.offset + 99).unwrap();
-        spill.file.write_all_at(&[0; 100], lost.offset).unwrap();
+        spill.blocks.file.write_all_at(&[0], flipped.offset + 99).unwrap();
+        spill.blocks.file.write_all_at(&[0; 100], lost.offset).unwrap();
         assert_eq!(spill.read(sound).unwrap().as_slice(), [2; 100]);
         for damaged in [flipped, lost] {
             assert_eq!(spill.read(damaged).unwrap_err().state, SqlState::IO_ERROR);
         }
+    }
+
+    #[test]
+    fn a_file_that_was_taken_back_gives_errors_and_its_account_can_start_again() {
+        let governor = Governor::new(0, std::env::temp_dir()).unwrap();
+        governor.set_spill_quota(1000);
+        let [hog, ann] = ["hog", "ann"].map(|user| {
+            let account = governor.account();
+            account.spill_for(&Tenant::ungrouped(user));
+            account
+        });
+        let (mut large, mut small) = (hog.spill_file().unwrap(), ann.spill_file().unwrap());
+        let (lost, kept) = (large.append(&[1; 700]).unwrap(), small.append(&[2; 200]).unwrap());
+        assert!(large.append(&[1; 200]).is_err() && large.read(lost).is_ok());
+        assert!(governor.account().spill_file().unwrap().append(&[3; 200]).is_err());
+
+        small.append(&[2; 200]).unwrap();
+        assert_eq!((governor.spill_bytes(), small.read(kept).unwrap().as_slice()), (400, &[2; 200][..]));
+        for error in [large.read(lost).unwrap_err(), large.append(&[1]).unwrap_err()] {
+            assert!(error.state == SqlState::DISK_FULL && crate::is_from_crowding(&error));
+        }
+        hog.spill_file().unwrap().append(&[1; 600]).unwrap();
+        drop((large, small));
+        assert_eq!(governor.spill_bytes(), 0);
     }
 
     #[cfg(target_os = "linux")]

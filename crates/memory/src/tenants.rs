@@ -2,7 +2,7 @@
 //!
 //! The runtime gives each task a time slice in turn. On top of that, this is start-time fair queueing: each tenant has a virtual
 //! time, which grows with the time that its tasks have run, divided by its weight. A task passes its turn while a tenant that
-//! is behind has a task ready. So no thread idles while there is work.
+//! is behind has a task ready. So no thread idles while there is work. Long work also passes its turns as `background` says.
 
 use std::{
     collections::BTreeMap,
@@ -20,8 +20,14 @@ use fairness::fair_share;
 use futures::task::AtomicWaker;
 use model::{ResourceLimits, Tenant, TenantId};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
-use crate::{PaceMeter, cpu::estimated_cpu_time, slice::take_yielded};
+use crate::{
+    PaceMeter, Priority,
+    background::{Age, Lead},
+    cpu::estimated_cpu_time,
+    slice::take_yielded,
+};
 
 /// A tenant that was idle may be this far behind, at a weight of 100. So a statement that often waits for other nodes goes
 /// first when its rows come.
@@ -37,6 +43,7 @@ pub(crate) struct Tenants {
     /// The latest virtual time at which a task has begun a turn.
     now: AtomicU64,
     ready_tasks: AtomicUsize,
+    lead: Lead,
 }
 
 #[derive(Debug, Default)]
@@ -51,16 +58,18 @@ pub struct Tenancy {
     tenants: Arc<Tenants>,
     clock: Arc<Clock>,
     limits: ResourceLimits,
+    age: Age,
     pub pace: PaceMeter,
 }
 
 impl Tenants {
-    pub fn join(self: &Arc<Self>, tenant: &Tenant) -> Arc<Tenancy> {
+    pub fn join(self: &Arc<Self>, tenant: &Tenant, priority: Priority) -> Arc<Tenancy> {
         let mut clocks = self.clocks.lock();
         clocks.retain(|_, clock| clock.strong_count() > 0);
         let clock = clocks.get(&tenant.id).and_then(Weak::upgrade).unwrap_or_default();
         clocks.insert(tenant.id.clone(), Arc::downgrade(&clock));
-        Arc::new(Tenancy { tenants: self.clone(), clock, limits: tenant.limits, pace: PaceMeter::default() })
+        let (age, pace) = (Age::new(priority), PaceMeter::default());
+        Arc::new(Tenancy { tenants: self.clone(), clock, limits: tenant.limits, age, pace })
     }
 }
 
@@ -92,7 +101,11 @@ impl Tenancy {
         let outcome = turn();
         let (took, cpu) = (began.elapsed(), estimated_cpu_time().saturating_sub(cpu_before));
         // A thread leaves its pool during a longer turn, and then keeps nobody waiting.
-        self.clock.virtual_time.fetch_add(virtual_time(cpu.min(LONGEST_PASSING), self.limits.weight), Relaxed);
+        let counted = virtual_time(cpu.min(LONGEST_PASSING), self.limits.weight);
+        self.clock.virtual_time.fetch_add(counted, Relaxed);
+        let threads = Handle::try_current().map_or(1, |pool| pool.metrics().num_workers() as u32);
+        let weighted = Duration::from_nanos(counted) * ResourceLimits::default().weight.into();
+        self.tenants.lead.add_turn(&self.age, cpu / threads, weighted / threads);
         self.pace.add_turn(cpu, took);
         outcome
     }
@@ -102,33 +115,55 @@ fn virtual_time(time: Duration, weight: u16) -> u64 {
     time.as_nanos() as u64 / u64::from(weight.max(1))
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    /// It is running, or waits for something else than a thread.
+    Away,
+    Ready(Priority),
+    /// Long work that lets others go first. No tenant passes a turn for it meanwhile.
+    HeldBack,
+    /// Its wakers may outlive it.
+    Ended,
+}
+
 /// Stands between a task and its waker, to count the tasks that are ready to run.
 struct Readiness {
     tenants: Arc<Tenants>,
     clock: Arc<Clock>,
-    /// None once the task has ended, since its wakers may outlive it.
-    is_ready: Mutex<Option<bool>>,
+    /// With the priority of its latest turn.
+    state: Mutex<(State, Priority)>,
     task: AtomicWaker,
 }
 
 impl Readiness {
-    fn set(&self, new: Option<bool>) {
-        let mut is_ready = self.is_ready.lock();
-        let Some(old) = *is_ready else { return };
-        for count in [&self.tenants.ready_tasks, &self.clock.ready_tasks] {
-            match (old, new == Some(true)) {
-                (false, true) => _ = count.fetch_add(1, Relaxed),
-                (true, false) => _ = count.fetch_sub(1, Relaxed),
-                _ => {}
-            }
+    fn set(&self, new: impl FnOnce(State, &mut Priority) -> State) {
+        let (state, priority) = &mut *self.state.lock();
+        let new = new(*state, priority);
+        if *state != State::Ended && *state != new {
+            self.counts(new).for_each(|count| _ = count.fetch_add(1, Relaxed));
+            self.counts(*state).for_each(|count| _ = count.fetch_sub(1, Relaxed));
+            *state = new;
         }
-        *is_ready = new;
+    }
+
+    fn counts(&self, state: State) -> impl Iterator<Item = &AtomicUsize> {
+        let (priority, competes) = match state {
+            State::Ready(priority) => (Some(priority), true),
+            State::HeldBack => (Some(Priority::Background), false),
+            State::Away | State::Ended => (None, false),
+        };
+        let of_tenants = [&self.tenants.ready_tasks, &self.clock.ready_tasks].into_iter().filter(move |_| competes);
+        of_tenants.chain(priority.map(|priority| &self.tenants.lead.ready_tasks[priority as usize]))
+    }
+
+    fn set_ready(&self) {
+        self.set(|state, priority| if state == State::Away { State::Ready(*priority) } else { state });
     }
 }
 
 impl Wake for Readiness {
     fn wake(self: Arc<Self>) {
-        self.set(Some(true));
+        self.set_ready();
         self.task.wake();
     }
 }
@@ -143,24 +178,33 @@ struct Task {
 impl Task {
     fn new(tenancy: Arc<Tenancy>) -> Self {
         let (tenants, clock) = (tenancy.tenants.clone(), tenancy.clock.clone());
-        let readiness = Arc::new(Readiness { tenants, clock, is_ready: Some(false).into(), task: AtomicWaker::new() });
-        readiness.set(Some(true));
+        let state = Mutex::new((State::Away, tenancy.age.priority()));
+        let readiness = Arc::new(Readiness { tenants, clock, state, task: AtomicWaker::new() });
+        readiness.set_ready();
         Self { tenancy, readiness, passes_since: None }
     }
 
     fn poll<T>(&mut self, context: &mut Context, work: impl FnOnce(&mut Context) -> Poll<T>) -> Poll<T> {
-        if self.tenancy.is_ahead() && self.passes_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_PASSING {
+        let Tenancy { tenants, age, .. } = &*self.tenancy;
+        let is_held_back = tenants.lead.holds_back(age);
+        if (is_held_back || self.tenancy.is_ahead())
+            && self.passes_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_PASSING
+        {
+            self.readiness.set(|_, _| if is_held_back { State::HeldBack } else { State::Ready(age.priority()) });
             _ = pin!(tokio::task::yield_now()).poll(context);
             return Poll::Pending;
         }
         self.passes_since = None;
         self.readiness.task.register(context.waker());
-        self.readiness.set(Some(false));
+        self.readiness.set(|_, priority| {
+            *priority = age.priority();
+            State::Away
+        });
         take_yielded();
         let polled = self.tenancy.take_turn(|| work(&mut Context::from_waker(&Waker::from(self.readiness.clone()))));
         // The runtime wakes a task that has yielded only after all others have had a turn.
         if take_yielded() {
-            self.readiness.set(Some(true));
+            self.readiness.set_ready();
         }
         polled
     }
@@ -168,7 +212,7 @@ impl Task {
 
 impl Drop for Task {
     fn drop(&mut self) {
-        self.readiness.set(None);
+        self.readiness.set(|_, _| State::Ended);
     }
 }
 
@@ -230,8 +274,8 @@ mod tests {
     fn memory_is_divided_among_tenants_before_their_statements() {
         let tenants = Arc::<Tenants>::default();
         let share_mib = |own: &Tenant, others: &[&Tenant]| {
-            let others = others.iter().map(|other| (usize::MAX, Some(tenants.join(other))));
-            (memory_share(1200 << 20, Some(tenants.join(own)), others) + 10) >> 20
+            let others = others.iter().map(|other| (usize::MAX, Some(tenants.join(other, Priority::Foreground))));
+            (memory_share(1200 << 20, Some(tenants.join(own, Priority::Foreground)), others) + 10) >> 20
         };
         let (hog, ann, capped) = (tenant("hog", 100, None), tenant("ann", 100, None), tenant("etl", 100, Some(200)));
         assert_eq!(share_mib(&ann, &[&hog; 3]), 600);
@@ -247,7 +291,7 @@ mod tests {
         let slices = Arc::new([const { AtomicUsize::new(0) }; 2]);
         for who in [0, 0, 0, 0, 0, 0, 0, 0, 1] {
             let (account, slices) = (governor.account(), slices.clone());
-            let _tenancy = account.join(&tenant(&who.to_string(), 100, None));
+            let _tenancy = account.join(&tenant(&who.to_string(), 100, None), Priority::Foreground);
             tasks.spawn(account.watch(), async move {
                 while slices[1].load(Relaxed) < 100 {
                     let before = thread_cpu_time();

@@ -63,12 +63,13 @@ impl AdmissionTicket {
     }
 
     /// Says what the plan would keep in each node's memory, and spill if that does not fit. This node stands for all.
-    pub fn expect(&mut self, memory_bytes: f64, spill_bytes: f64, governor: &Governor) {
+    pub fn expect(&mut self, memory_bytes: f64, spill_bytes: f64, governor: &Governor, writes: bool) {
         let memory = 100.0 * memory_bytes / governor.pool_bytes() as f64;
         let spill = 100.0 * spill_bytes / governor.spill_quota_bytes() as f64;
         let percent = if memory > MOST_MEMORY_PERCENT { spill.clamp(MOST_MEMORY_PERCENT, 100.0) } else { memory };
         if !self.room.is_alone() {
-            self.room = Room::Percent(percent as u8);
+            let is_background = writes && self.catalog.latest().cluster_version() >= ClusterVersion::V8;
+            self.room = if is_background { Room::Background(percent as u8) } else { Room::Percent(percent as u8) };
         }
     }
 

@@ -78,8 +78,8 @@ pub struct Arguments {
     #[arg(long, value_name = "SECONDS", conflicts_with = "dsn", help_heading = "The queries")]
     idle: Option<u64>,
 
-    /// Measure the waits beside trouble: hog (another user's twelve heavy queries), burst (67 at once) or straggler (a
-    /// node that runs a tenth of the time)
+    /// Measure the waits beside trouble: hog (another user's twelve heavy queries), burst (67 at once), straggler (a
+    /// node that runs a tenth of the time) or night (two clients that run the workload's writing statements)
     #[arg(long, value_name = "TROUBLE,...", value_delimiter = ',', conflicts_with_all = ["dsn", "per_hour", "at", "connections"], help_heading = "The queries")]
     beside: Vec<Trouble>,
 

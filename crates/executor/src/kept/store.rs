@@ -84,6 +84,7 @@ fn lost(participant: &Participant) -> Error {
 impl Store {
     /// The layer that the participant's run is writing.
     pub fn open(&self, id: LayerId, participant: &Participant) -> Arc<Layer> {
+        participant.terms.tenant.iter().for_each(|tenant| self.account.spill_for(tenant));
         let new = || {
             let contents = Contents { file: None, frames: Vec::new(), memory: self.account.reservation() };
             let (me, assignment) = (participant.me(), participant.assignment.clone());

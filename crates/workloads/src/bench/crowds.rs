@@ -1,5 +1,7 @@
 //! What a crowd of heavy queries, or one slow node, does to the waits.
 
+mod night;
+
 use std::{
     cell::{Cell, RefCell},
     hash::{BuildHasher, RandomState},
@@ -37,14 +39,16 @@ pub enum Trouble {
     Burst,
     /// The longest heavy query, and then the same while the last node runs a tenth of the time.
     Straggler,
+    /// One user's queries, alone and then beside that user's own rebuilds.
+    Night,
 }
 
 impl std::str::FromStr for Trouble {
     type Err = anyhow::Error;
 
     fn from_str(name: &str) -> Result<Self> {
-        let all = [("hog", Self::Hog), ("burst", Self::Burst), ("straggler", Self::Straggler)];
-        all.into_iter().find(|it| it.0 == name).map(|it| it.1).context("expected hog, burst or straggler")
+        let all = [("hog", Self::Hog), ("burst", Self::Burst), ("straggler", Self::Straggler), ("night", Self::Night)];
+        all.into_iter().find(|it| it.0 == name).map(|it| it.1).context("expected hog, burst, straggler or night")
     }
 }
 
@@ -61,6 +65,7 @@ pub async fn crowds(bench: &Bench, troubles: &[Trouble], phase: Duration, launch
             Trouble::Hog => trial.hog(phase).await?,
             Trouble::Burst => trial.burst().await?,
             Trouble::Straggler => trial.straggler(launcher).await?,
+            Trouble::Night => trial.night(phase).await?,
         }
     }
     let replies = trial.replies.take();

@@ -74,7 +74,7 @@ async fn until_idle(bench: &Bench) -> Usage {
 }
 
 /// It covers every value of every row, in any order of the rows.
-async fn checksum_query(client: &Client, table: &str) -> Result<String> {
+pub(super) async fn checksum_query(client: &Client, table: &str) -> Result<String> {
     let described = client.prepare(&format!("SELECT * FROM {table}")).await?;
     let values = described.columns().iter().map(|it| format!("coalesce(CAST({} AS text), '~')", it.name())).join(", ");
     let sums = (1..=6).map(|at| format!("sum(ascii(substr(digest, {at}, 1)) * copies)")).join(", ");
