@@ -405,6 +405,16 @@ async fn a_lost_derived_file_that_nobody_reads_holds_up_no_drain() {
 }
 
 #[tokio::test]
+async fn the_name_of_a_derived_table_is_free_as_soon_as_its_base_is_dropped() {
+    let cluster = Cluster::start(1).await;
+    let client = paused(&cluster).await;
+    let create = format!("CREATE DERIVED TABLE totals AS {TOTALS}");
+    assert_eq!(client.state(&create).await, "42P07");
+    client.run(&format!("BEGIN; DROP TABLE orders, lines CASCADE; {TABLES}; COMMIT; {create}")).await;
+    assert!(is_derived(&client, TOTALS).await);
+}
+
+#[tokio::test]
 async fn paused_tables_catch_up_for_a_drain() {
     let cluster = Cluster::on_files(4).await;
     let client = paused(&cluster).await;

@@ -8,7 +8,6 @@ use futures::SinkExt;
 
 use crate::{
     harness::{Cluster, refusal},
-    known_bug,
     scarcity::start,
 };
 
@@ -50,15 +49,11 @@ async fn a_copy_leaves_its_own_full_disk_while_it_can_still_start_again() {
     let has_succeeded = outlasts(&cluster, &[1000, 0]).await;
     // That is logged only while another attempt can follow.
     cluster.until_logged(4, "an attempt failed").await;
-    // The next attempt still needs that disk if it has to spill rows for a receiver that is slow.
-    known_bug::may_show("a COPY that has left its own full disk does without it", has_succeeded);
+    assert!(has_succeeded);
 }
 
 /// At first the disk has room for segments, but no longer for spill files.
 #[tokio::test]
 async fn a_copy_outlasts_its_own_disk_filling_slowly() {
-    known_bug::may_show(
-        "a COPY goes on when its own node's disk fills slowly",
-        outlasts(&start(4).await, &[1000, 150, 0]).await,
-    );
+    assert!(outlasts(&start(4).await, &[1000, 150, 0]).await);
 }

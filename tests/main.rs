@@ -82,6 +82,7 @@ mod scarcity;
 mod searches;
 mod security;
 mod sequences;
+mod sessions;
 mod shapes;
 mod shop;
 mod spilling_cost;

@@ -175,11 +175,16 @@ impl Run {
             self.ticket.take_on_credit();
         }
         // A query within a replica group takes no more of the cluster than it would have on all nodes.
-        let rows_per_node =
-            (planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node()) * planned.share_of_nodes;
+        let handled_rows = planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node();
+        let rows_per_node = (handled_rows + planned.planner.written_values_per_node()) * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
             let needs = planned.planner.needs();
-            self.ticket.expect(needs.memory_bytes, needs.spill_bytes, &self.scope.node.governor, planned.planner.writes());
+            self.ticket.expect(
+                needs.memory_bytes,
+                needs.spill_bytes,
+                &self.scope.node.governor,
+                planned.planner.writes(),
+            );
         }
         let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));

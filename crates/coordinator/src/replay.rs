@@ -90,7 +90,7 @@ impl Replay {
         self.is_whole.load(Relaxed)
     }
 
-    /// Ends, for one caller only, when this node's disk has failed in a way that would fail its segments too. The rows then
+    /// Ends, for one caller only, when this node's disk has failed in a way that will fail its segments too. The rows then
     /// fit into memory only for a while, so an attempt that needs the disk should not wait to find that out.
     pub async fn disk_failure(&self) -> Option<Error> {
         self.disk_failure.1.notified().await;
@@ -98,7 +98,7 @@ impl Replay {
     }
 
     fn note_failed_spill(&self, error: Error) {
-        let fails_segments = error.state != SqlState::DISK_FULL || self.account.governor().is_disk_full();
+        let fails_segments = error.state != SqlState::DISK_FULL || self.account.governor().is_disk_filling();
         if fails_segments && self.disk_failure.0.set(error).is_ok() {
             self.disk_failure.1.notify_one();
         }

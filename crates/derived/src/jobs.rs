@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Snapshot};
+use catalog::{Change, DERIVED_SCHEMA, DerivedChange, Freshness, Snapshot};
 use coordinator::{Derivation, Run, Transaction, tables_read};
 use itertools::Itertools;
 use model::{
@@ -112,6 +112,15 @@ impl<'a> Work<'a> {
 
     pub async fn create(&mut self, new: NewDerived) -> Result<()> {
         let derivation = Derivation { definition: Arc::new(define(self.run, &new).await?), reason: None };
+        // One that has lost a base table is as good as dropped, but the cluster takes a few seconds to drop it.
+        let snapshot = &self.run.view.snapshot;
+        let has_lost_a_base = |it: Freshness| it.bases.iter().any(|&(base, _)| snapshot.table_by_id(base).is_none());
+        if let Some(old) =
+            snapshot.derived_named(&new.name).filter(|&id| snapshot.freshness(id).is_some_and(has_lost_a_base))
+        {
+            self.transaction.change(Change::DropTable(old));
+            self.look_again().await?;
+        }
         self.build(&new.name, &derivation, Some(&new.recipe), Limit { rows: u64::MAX, bytes: u64::MAX }).await
     }
 

@@ -15,7 +15,7 @@ use std::{
 
 use bytes::Bytes;
 use memory::{Account, Extent, Reservation, SpillFile, TheNode};
-use model::{Error, NodeId, Result};
+use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::{
     runtime::Handle,
@@ -39,6 +39,9 @@ const HELD_BYTES: (usize, usize) = (512 << 10, 16 << 20);
 /// It halves with every spill since the last grant, down to a sixteenth, so that a true cycle is not crawled through.
 const STALL: Duration = Duration::from_millis(400);
 const MAX_STALL_HALVINGS: u32 = 4;
+
+/// Without room on the disk it waits this long for a receiver that is only slow. After that it may be in a cycle, and fails.
+const STALL_WITHOUT_DISK: Duration = Duration::from_secs(10);
 
 /// A wide shuffle cuts each buffer into frames of a few kilobytes. So many of a pair's share one ask, one grant and one
 /// write to the socket, which take longer than encoding such a frame does (journal 1541).
@@ -176,6 +179,7 @@ impl Outbox {
     }
 
     async fn room(self: &Arc<Self>, bytes: usize) -> Result<Held> {
+        let mut waited = Duration::ZERO;
         loop {
             let freed = self.meter.freed.notified();
             if let Some(held) = self.meter.try_hold(bytes) {
@@ -185,7 +189,11 @@ impl Outbox {
             let stalls = self.stalls.load(Relaxed);
             if timeout(STALL / (1 << stalls), freed).await.is_err() {
                 self.stalls.store(MAX_STALL_HALVINGS.min(stalls + 1), Relaxed);
-                self.spill()?;
+                waited += STALL / (1 << stalls);
+                match self.spill() {
+                    Err(error) if error.state == SqlState::DISK_FULL && waited < STALL_WITHOUT_DISK => {}
+                    spilled => spilled?,
+                }
             }
         }
     }

@@ -1,6 +1,6 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use catalog::{Change, Segment, Snapshot};
+use catalog::{Change, Class, Segment, Snapshot};
 use memory::{Account, Priority, Reservation, Spooled, Tenancy};
 use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
@@ -61,6 +61,9 @@ impl Participant {
     ) -> Result<Arc<Self>> {
         let assignment = node.assignments(snapshot.shard_map(), &terms.avoided)?.within(terms.replica_group)?;
         node.shards.suspect(&terms.avoided);
+        if terms.class == Class::Short {
+            node.governor.note_short_statement();
+        }
         let priority = if terms.write.is_some() { Priority::Background } else { Priority::Foreground };
         let participant = Arc::new(Self {
             node: node.clone(),

@@ -181,6 +181,11 @@ impl Governor {
         fits() || self.recall_loans(usize::MAX) && fits()
     }
 
+    /// Heavy work gives way to it, and is not slow for that.
+    pub fn note_short_statement(&self) {
+        self.tenants.short_statements.note();
+    }
+
     /// Limits the size of all spill files together.
     pub fn set_spill_quota(&self, bytes: u64) {
         self.disk.quota_bytes.store(bytes, Relaxed);
@@ -196,9 +201,9 @@ impl Governor {
         self.disk.quota_bytes.load(Relaxed)
     }
 
-    /// Whether the disk has no room even for segments. Spill files are refused earlier.
-    pub fn is_disk_full(&self) -> bool {
-        self.disk.is_full()
+    /// Whether the disk, and not just the quota, has no more room for spill files. Segments are refused a little later.
+    pub fn is_disk_filling(&self) -> bool {
+        self.disk.is_filling()
     }
 
     /// The size of all spill files that are open.

@@ -2,8 +2,14 @@
 //!
 //! It compares how long the work's turns took with the CPU time that they got. Waits for other nodes fall between turns, and
 //! more rows add to both figures alike. So neither those nor skew in the data look like slowness.
+//!
+//! Nor does the time that the work gives to short statements. Those crowd now one machine and now another, and a new attempt
+//! would only add to the crowd (journal 3082).
 
-use std::time::{Duration, Instant};
+use std::{
+    cell::Cell,
+    time::{Duration, Instant},
+};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -21,6 +27,50 @@ const AGE_DIVISOR: u32 = 4;
 
 /// Turns that add up to less give no figure.
 const LEAST_MEASURED: Duration = Duration::from_millis(50);
+
+/// For so long after a short statement has begun on a node, others like it are taken to run on its machine.
+const SHORT_STATEMENTS_LINGER: Duration = Duration::from_secs(5);
+
+/// A heavy thread waits this many times as long for a core as it would if it did not give way.
+const WAIT_FOR_GIVING_WAY: u32 = 9;
+
+/// Asking the kernel why a turn was delayed takes about a hundredth of this.
+const LEAST_EXPLAINED_DELAY: Duration = Duration::from_millis(1);
+
+// How long this thread had waited for a core in all, when that was last read.
+thread_local!(static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) });
+
+/// When a short statement last began on this node.
+#[derive(Debug, Default)]
+pub(crate) struct ShortStatements(Mutex<Option<Instant>>);
+
+impl ShortStatements {
+    pub fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    /// What the turn that has just ended on this thread would have taken, had it not given way to them.
+    pub fn without_them(&self, cpu: Duration, took: Duration) -> Duration {
+        let are_running = || self.0.lock().is_some_and(|at| at.elapsed() < SHORT_STATEMENTS_LINGER);
+        if took < cpu + LEAST_EXPLAINED_DELAY || !are_running() {
+            return took;
+        }
+        let waited = waited_for_a_core().map(|all| all.saturating_sub(WAITED.replace(all)));
+        at_equal_turns(cpu, took, waited.unwrap_or_default())
+    }
+}
+
+/// A turn may also have been delayed by a disk, a pause of the process or a hypervisor. All of that counts.
+fn at_equal_turns(cpu: Duration, took: Duration, waited_for_a_core: Duration) -> Duration {
+    let waited = waited_for_a_core.min(took.saturating_sub(cpu));
+    took - waited + waited / WAIT_FOR_GIVING_WAY
+}
+
+/// Only Linux tells, and only there do heavy threads give way.
+fn waited_for_a_core() -> Option<Duration> {
+    let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(figures.split(' ').nth(1)?.parse().ok()?))
+}
 
 #[derive(Debug)]
 pub struct PaceMeter {
@@ -117,6 +167,15 @@ mod tests {
     fn neither_much_work_nor_one_pause_is_slowness() {
         assert!(told(&[(1, 1); 20_000]).is_empty() && told(&[(900, 1000); 20]).is_empty());
         assert!(told(&[&[(1, 1); 100][..], &[(1, 30_000)], &[(1, 2); 2000]].concat()).is_empty());
+    }
+
+    #[test]
+    fn giving_way_is_no_slowness_but_a_pause_or_a_far_longer_wait_for_a_core_is() {
+        let is_told = |took, waited| {
+            let [cpu, took, waited] = [1, took, waited].map(Duration::from_millis);
+            !told(&[(1, at_equal_turns(cpu, took, waited).as_millis() as u64); 2000]).is_empty()
+        };
+        assert_eq!([is_told(10, 9), is_told(10, 0), is_told(100, 99)], [false, true, true]);
     }
 
     #[test]

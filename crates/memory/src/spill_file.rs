@@ -19,6 +19,9 @@ use crate::{
 /// Others are in a statement's way if they keep this part of the quota from it.
 const CROWD_DIVISOR: u64 = 32;
 
+/// Few pieces of a spill file are larger.
+const LARGE_PIECE_BYTES: u64 = 16 << 20;
+
 /// A file with no name, which goes away when it is dropped, even by a crash. It counts against the spill quota.
 #[derive(Debug)]
 pub struct SpillFile {
@@ -89,8 +92,8 @@ impl Disk {
         Ok(space.check_for_spill(bytes)?)
     }
 
-    pub fn is_full(&self) -> bool {
-        disk_space(&self.dir).is_ok_and(|space| space.check_for_segment(0).is_err())
+    pub fn is_filling(&self) -> bool {
+        disk_space(&self.dir).is_ok_and(|space| space.check_for_spill(LARGE_PIECE_BYTES).is_err())
     }
 
     /// Counts the bytes as used, if the quota allows.
@@ -108,7 +111,8 @@ impl Disk {
             return Ok(true);
         }
         let known = Vec::from_iter(accounts.iter().filter_map(Weak::upgrade).filter(|it| it.tenant.get().is_some()));
-        let holders = Vec::from_iter(known.iter().filter_map(|it| Some((it.tenant.get()?, it.open_bytes.load(Relaxed)))));
+        let holders =
+            Vec::from_iter(known.iter().filter_map(|it| Some((it.tenant.get()?, it.open_bytes.load(Relaxed)))));
         let Some(loser) = spill_shares::loser(tenant, bytes, &holders).map(|at| &known[at]) else { return Ok(false) };
         let files = Vec::from_iter(loser.files.lock().iter().filter_map(Weak::upgrade));
         let freed_bytes: u64 = files.iter().map(|blocks| self.release(blocks, loser)).sum();
@@ -226,8 +230,9 @@ fn enlist<T>(list: &Mutex<Vec<Weak<T>>>, item: &Arc<T>) -> bool {
 }
 
 fn taken() -> Error {
-    let error = Error::new(SqlState::DISK_FULL, "its spill space was taken back for another user")
-        .with_detail("The quota was full, and this was the largest statement or cursor of the user who held most of it.");
+    let error = Error::new(SqlState::DISK_FULL, "its spill space was taken back for another user").with_detail(
+        "The quota was full, and this was the largest statement or cursor of the user who held most of it.",
+    );
     crowding::marked(error, true)
 }
 

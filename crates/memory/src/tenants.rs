@@ -26,6 +26,7 @@ use crate::{
     PaceMeter, Priority,
     background::{Age, Lead},
     cpu::estimated_cpu_time,
+    pace::ShortStatements,
     slice::take_yielded,
 };
 
@@ -44,6 +45,7 @@ pub(crate) struct Tenants {
     now: AtomicU64,
     ready_tasks: AtomicUsize,
     lead: Lead,
+    pub short_statements: ShortStatements,
 }
 
 #[derive(Debug, Default)]
@@ -106,7 +108,7 @@ impl Tenancy {
         let threads = Handle::try_current().map_or(1, |pool| pool.metrics().num_workers() as u32);
         let weighted = Duration::from_nanos(counted) * ResourceLimits::default().weight.into();
         self.tenants.lead.add_turn(&self.age, cpu / threads, weighted / threads);
-        self.pace.add_turn(cpu, took);
+        self.pace.add_turn(cpu, self.tenants.short_statements.without_them(cpu, took));
         outcome
     }
 }

@@ -1,3 +1,4 @@
+mod activity;
 mod batches;
 mod commands;
 mod dumps;
@@ -56,7 +57,9 @@ pub struct Session {
     is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
-    pub backend_pid: i32,
+    backend_pid: i32,
+    /// Its row in `pg_stat_activity`.
+    activity: Option<system::Activity>,
     /// Gets the warnings of its statements, if its frontend can pass them on.
     pub warn: Option<system::Warn>,
 }
@@ -111,6 +114,7 @@ impl Session {
             is_in_script: false,
             last_values: Default::default(),
             backend_pid: 0,
+            activity: None,
             warn: None,
         }
     }
@@ -267,6 +271,7 @@ impl Session {
     /// After an error, the caller must undo what it has done.
     async fn try_to_execute(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Outcome> {
         self.latest = (Deadline::default(), Instant::now());
+        self.activity.iter().for_each(|activity| activity.statement_starts(parsed.text()));
         let outcome = self.latest.0.clone().within(self.run(parsed, parameters)).await;
         self.arrived = None;
         outcome.and_then(|outcome| outcome.counted(&self.memory))
@@ -341,6 +346,7 @@ impl Session {
     /// Undoes whatever is left of the transaction.
     fn end_transaction(&mut self, committed: bool) {
         self.transaction = UserTransaction::new(&self.temporary);
+        self.activity.iter().for_each(system::Activity::transaction_ends);
         self.cursors.end_transaction(committed, self.settings.time_zone);
         if let Some(at_end) = self.settings_at_end.take() {
             self.settings = if committed { at_end.on_commit } else { at_end.on_rollback };

@@ -18,6 +18,7 @@ pub struct Settings {
     pub planner: planner::Settings,
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
     /// On each node.
     pub query_memory_kib: Option<u32>,
     /// Whether a transaction is, unless it says otherwise.
@@ -183,6 +184,15 @@ const SETTINGS: &[Setting] = &[
         },
     },
     Setting {
+        name: "idle_in_transaction_session_timeout",
+        default: "0",
+        expected: "a time in ms, s, min or h",
+        apply: |settings, value| {
+            settings.idle_in_transaction_timeout = Some(duration(value)?).filter(|timeout| !timeout.is_zero());
+            Some(settings.idle_in_transaction_timeout.map_or("0".into(), show_duration))
+        },
+    },
+    Setting {
         name: "TimeZone",
         default: "UTC",
         expected: "a time zone such as UTC or Europe/Paris",
@@ -299,7 +309,6 @@ const SETTINGS: &[Setting] = &[
     },
     // The scripts of pg_dump begin by setting these.
     fixed("default_tablespace", ""),
-    fixed("idle_in_transaction_session_timeout", "0"),
     fixed("xmloption", "content"),
     fixed("integer_datetimes", "on"),
     fixed("max_identifier_length", "63"),

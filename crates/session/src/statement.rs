@@ -1,6 +1,7 @@
 //! A statement's way through the parts of a node: its rights, its names, its place in the history, and its work.
 
 mod rights;
+mod signals;
 
 use std::{sync::Arc, time::Duration};
 
@@ -56,7 +57,9 @@ impl Request {
             &mut None,
         )
         .await?;
-        Ok(Description { parameters: bound.parameter_types, columns: coordinator::columns_of(bound.statement) })
+        let mut columns = coordinator::columns_of(bound.statement);
+        columns.iter_mut().for_each(|columns| signals::describe(parsed.signals(), columns));
+        Ok(Description { parameters: bound.parameter_types, columns })
     }
 
     pub async fn execute(
@@ -116,7 +119,12 @@ impl Request {
             }
             _ => Box::pin(self.perform(&mut run, transaction, statement)).instrument(span).await,
         };
-        let outcome = outcome.map_err(transaction.teller());
+        let outcome = match outcome {
+            Ok(pids) if !parsed.signals().is_empty() => {
+                Box::pin(self.send_signals(parsed.signals(), &run.view, pids)).await
+            }
+            outcome => outcome.map_err(transaction.teller()),
+        };
         record.end(outcome.as_ref().err());
         // The adviser binds the text again in another session, where a temporary table's name means another table, or none.
         let is_temporary = |&id| run.view.snapshot.table_by_id(id).is_some_and(|it| is_temporary(&it.schema));

@@ -1,5 +1,7 @@
 //! A statement that keeps its work loses and doubles no row, at whichever step a node dies, and repeats little.
 
+mod faults;
+
 use std::time::Duration;
 
 use model::Value;

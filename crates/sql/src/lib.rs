@@ -22,6 +22,7 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, part
 pub use bind::{any_change_within, follow_recipe};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
+pub use parse::Signal;
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, PreparedAt, controls_transaction, declared_type, defaulted_columns,
     has_begin, identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type,

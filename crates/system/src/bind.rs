@@ -20,8 +20,9 @@ use crate::{
     Caller, System, advice,
     history::coordinator_of,
     listing::Wanted,
+    node::check_lists_sessions,
     peers::{Question, Request, view_bytes},
-    skew,
+    sessions, skew,
     views::{Facts, Heard, Reads, only_query},
 };
 
@@ -83,7 +84,8 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, of_queries, of_history } = names.facts.reads(&mut bound.statement);
+    let Reads { profiles, skew, shard_states, of_queries, of_history, of_sessions } =
+        names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
     let mut nodes: Vec<_> = view.snapshot.members().iter().map(|member| member.id).collect();
@@ -113,6 +115,11 @@ pub async fn bind(
                     let (nodes, request) = asking_for(&of_queries);
                     heard.queries = peers.queries(&nodes, request, version).await?;
                 }
+                sessions::VIEW => {
+                    check_lists_sessions(&view.snapshot)?;
+                    let request = Request { viewer, wanted: of_sessions.clone(), with_profiles: false, limit_bytes };
+                    heard.sessions = peers.sessions(&nodes, request).await?;
+                }
                 "history" => {
                     let (nodes, request) = asking_for(&of_history);
                     heard.history = peers.history(&nodes, request, version).await?;
@@ -122,14 +129,16 @@ pub async fn bind(
         }
         Ok(())
     };
-    let reading = match ["queries", "history", "advice", "transactions"].iter().any(|name| named.contains(*name)) {
-        true => {
-            // This may take seconds, for which other statements can have the ticket.
-            *ticket = None;
-            Some(system.limiter.for_history(&scope.user, ask).await?)
-        }
-        false => ask.await.map(|()| None)?,
-    };
+    let reading =
+        match ["queries", "history", "advice", "transactions", sessions::VIEW].iter().any(|name| named.contains(*name))
+        {
+            true => {
+                // This may take seconds, for which other statements can have the ticket.
+                *ticket = None;
+                Some(system.limiter.for_history(&scope.user, ask).await?)
+            }
+            false => ask.await.map(|()| None)?,
+        };
     Ok((scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?, reading))
 }
 
@@ -303,6 +312,10 @@ impl Schema for Visible<'_> {
     }
 
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
+        if name.name == sessions::VIEW && name.schema == "pg_catalog" {
+            self.named.lock().insert(name.name.clone());
+            return Some(self.facts.sessions());
+        }
         if name.schema != "shardline" {
             return None;
         }

@@ -145,7 +145,7 @@ pub fn not_running(id: QueryId) -> Error {
     Error::new(SqlState::UNDEFINED_OBJECT, format!("query {} is not running", id.0))
 }
 
-fn shortened(text: &str) -> String {
+pub(crate) fn shortened(text: &str) -> String {
     const MARK: &str = "…";
     match text.len() <= MAX_TEXT_BYTES {
         true => text.into(),

@@ -1,14 +1,17 @@
-use std::{path::Path, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use catalog::{Catalog, Replication, Snapshot};
+use coordinator::View;
+use futures::StreamExt;
 use memory::Governor;
-use model::{Error, Expr, QueryId, Result, Value};
+use model::{ClusterVersion, Error, Expr, QueryId, Result, SqlState, Value};
 use scheduler::RequestLimiter;
+use sql::Signal;
 use tokio::sync::watch;
 use transport::{Service, Transport};
 
 use crate::{
-    History, OpenTransactions, Savings, Viewer, Vitals,
+    History, OpenTransactions, Savings, Sessions, Viewer, Vitals,
     entry::{EntryOfNode, EntryWithKeptWork},
     history::{coordinator_of, not_running},
     listing::{Chooser, Listed, Part, Wanted},
@@ -21,6 +24,7 @@ use crate::{
 pub struct System {
     pub history: Arc<History>,
     pub transactions: Arc<OpenTransactions>,
+    pub sessions: Arc<Sessions>,
     /// The adviser keeps it current, on the catalog's leader.
     pub savings: watch::Sender<Vec<Savings>>,
     pub(crate) peers: Peers,
@@ -39,11 +43,18 @@ impl System {
         limiter: Arc<RequestLimiter>,
     ) -> Self {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
-        let savings = watch::Sender::default();
-        serve(&transport, history.clone(), transactions.clone(), catalog.clone(), governor, savings.subscribe());
+        let (savings, sessions) = (watch::Sender::default(), Arc::<Sessions>::default());
+        serve(
+            &transport,
+            (history.clone(), transactions.clone(), sessions.clone()),
+            catalog.clone(),
+            governor,
+            savings.subscribe(),
+        );
         Self {
             history,
             transactions,
+            sessions,
             savings,
             peers: Peers(transport),
             limiter,
@@ -72,12 +83,45 @@ impl System {
         let coordinator = snapshot.member(coordinator_of(id)).ok_or_else(|| not_running(id))?;
         self.peers.ask(coordinator.id, Question::Cancel { id, viewer }).await
     }
+
+    /// Sends a signal to sessions of any nodes, and gives those that exist.
+    pub async fn signal(
+        &self,
+        view: &View,
+        pids: BTreeSet<i32>,
+        signal: Signal,
+        viewer: Viewer,
+    ) -> Result<BTreeSet<i32>> {
+        check_lists_sessions(&view.snapshot)?;
+        let nodes = view.snapshot.members().iter().map(|member| member.id).filter(|node| !view.down().contains(node));
+        let question = || Question::Signal { pids: pids.clone(), terminates: signal == Signal::Terminate, viewer };
+        let mut answers = self.peers.ask_all::<Vec<(i32, bool)>>(nodes.map(|node| (node, question())).collect());
+        let (mut found, mut silence) = (Vec::new(), Ok(()));
+        while let Some(answer) = answers.next().await {
+            silence = answer.map(|own| found.extend(own)).and(silence);
+        }
+        if found.iter().any(|&(_, was_allowed)| !was_allowed) {
+            return Err(Error::new(
+                SqlState::INSUFFICIENT_PRIVILEGE,
+                "permission denied to signal another user's session",
+            ));
+        }
+        let found = BTreeSet::from_iter(found.into_iter().map(|it| it.0));
+        // A session that was not found may be that of a node which did not answer.
+        if found.len() < pids.len() { silence.map(|()| found) } else { Ok(found) }
+    }
+}
+
+pub(crate) fn check_lists_sessions(snapshot: &Snapshot) -> Result<()> {
+    match snapshot.cluster_version() >= ClusterVersion::V8 {
+        true => Ok(()),
+        false => Err(Error::unsupported("listing or signalling sessions before cluster version 8")),
+    }
 }
 
 fn serve(
     transport: &Transport,
-    history: Arc<History>,
-    transactions: Arc<OpenTransactions>,
+    (history, transactions, sessions): (Arc<History>, Arc<OpenTransactions>, Arc<Sessions>),
     catalog: Catalog,
     governor: Arc<Governor>,
     savings: watch::Receiver<Vec<Savings>>,
@@ -85,7 +129,7 @@ fn serve(
     transport.serve_calls(Service::History, move |_, question| {
         let (history, transactions, catalog, governor) =
             (history.clone(), transactions.clone(), catalog.clone(), governor.clone());
-        let savings = savings.clone();
+        let (savings, sessions) = (savings.clone(), sessions.clone());
         async move {
             match question {
                 Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
@@ -119,6 +163,13 @@ fn serve(
                 Question::Transactions { limit_bytes } => {
                     Ok(model::encode(&transactions.entries(&catalog, limit_bytes)))
                 }
+                Question::Sessions(request) => {
+                    Ok(model::encode(&choose(sessions.entries(request.viewer), &governor, request).await))
+                }
+                Question::Signal { pids, terminates, viewer } => {
+                    let signal = if terminates { Signal::Terminate } else { Signal::Cancel };
+                    Ok(model::encode(&sessions.signal(&pids, signal, viewer)))
+                }
                 Question::Cancel { id, viewer } => history.cancel(id, viewer).map(|()| model::encode(&())),
             }
         }
@@ -134,7 +185,14 @@ async fn queries(
 ) -> Result<Part<EntryOfNode>> {
     let name = catalog.latest().member(catalog.me()).map_or(Value::Null, |me| Value::Text(me.name.clone()));
     let entries = history.entries(request.viewer, request.with_profiles).into_iter();
-    let entries = Vec::from_iter(entries.map(|entry| EntryOfNode(entry, name.clone())));
+    choose(Vec::from_iter(entries.map(|entry| EntryOfNode(entry, name.clone()))), governor, request).await
+}
+
+async fn choose<Item: Listed + Send + 'static>(
+    entries: Vec<Item>,
+    governor: &Arc<Governor>,
+    request: Request,
+) -> Result<Part<Item>> {
     let has_expressions =
         !entries.is_empty() && (request.wanted.condition != Expr::TRUE || !request.wanted.order.is_empty());
     let choose = move || {

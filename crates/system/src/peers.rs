@@ -1,6 +1,6 @@
 //! What one node asks of the others when a view in the schema `shardline` is read, or a query is canceled.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{Stream, StreamExt, stream};
 use memory::Governor;
@@ -14,7 +14,7 @@ use crate::{
     ended::Ended,
     entry::{Entry, EntryOfNode, EntryWithKeptWork},
     listing::{Part, Wanted},
-    open_transactions,
+    open_transactions, sessions,
     views::only_query,
 };
 
@@ -56,6 +56,13 @@ pub enum Question {
     History(Request),
     /// It takes the place of `Queries` from cluster version 7 on.
     QueriesWithKeptWork(Request),
+    /// This and `Signal` are asked from cluster version 8 on.
+    Sessions(Request),
+    Signal {
+        pids: BTreeSet<i32>,
+        terminates: bool,
+        viewer: Viewer,
+    },
 }
 
 /// Asks for a node's `Part` of a list of statements.
@@ -137,6 +144,10 @@ impl Peers {
             return Ok(self.gather(nodes, || Question::Ended(search())).await);
         }
         self.statements(("history", nodes), request, Question::History).await
+    }
+
+    pub async fn sessions(&self, nodes: &[NodeId], request: Request) -> Result<Vec<sessions::Entry>> {
+        self.statements((sessions::VIEW, nodes), request, Question::Sessions).await
     }
 
     /// Leaves out the nodes that do not answer. An error of the condition is the statement's.

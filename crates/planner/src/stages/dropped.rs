@@ -27,6 +27,12 @@ impl Planner {
         rows
     }
 
+    /// To encode and compress a value takes at least as long as an operator takes for a row.
+    pub fn written_values_per_node(&self) -> f64 {
+        let round = self.rounds.last().filter(|round| self.writes() && !round.plan.any(&Candidate::is_fetch));
+        round.map_or(0.0, |round| self.output.len() as f64 * round.plan.rows() / round.plan.nodes())
+    }
+
     /// The shards of the scans that read at most so many. A point plan has none, since it names no node.
     pub fn shards_singled_out(&self, most: usize) -> Vec<model::SplitId> {
         let mut shards = Vec::new();

@@ -8,7 +8,7 @@ use pgwire::messages::{
 };
 use session::{Held, Outcome, Session, StatementMemory, TransactionStatus};
 use sql::{Call, Parsed, SessionCommand};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Admission, copy,
@@ -55,6 +55,8 @@ pub struct Connection {
     skipping: Option<SqlState>,
     /// Between transactions, where a node that is stopping ends the conversation.
     idle: bool,
+    /// How long the client may take to send its next message, if that begins a request within a transaction.
+    patience: Option<Duration>,
     /// The last statement's CommandComplete. Clients take it to mean "saved", so it waits for the next message to
     /// show whether the statement's transaction commits here.
     pub(super) completed: Option<String>,
@@ -77,6 +79,7 @@ impl Connection {
             reported: Default::default(),
             skipping: None,
             idle: false,
+            patience: None,
             completed: None,
         }
     }
@@ -87,6 +90,8 @@ impl Connection {
 
     pub async fn converse(mut self: Box<Self>) {
         if let Err(error) = self.answer_until_terminated().await {
+            // The client may never read why, and must not keep its snapshot by that.
+            drop((self.prepared, self.session));
             self.wire.close(&error).await;
         }
     }
@@ -102,10 +107,13 @@ impl Connection {
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
             // A driver would take an error before its Sync was answered for that of the COMMIT.
             let has_committed = self.completed.as_deref() == Some("COMMIT");
+            let (interrupts, patience) = (&self.admission.interrupts, self.patience.take());
             let (request, canceller) = tokio::select! {
                 biased;
                 () = stopped.cancelled(), if !has_committed => return Err(stopping()),
-                next = self.admission.interrupts.next(self.wire.receive()) => next,
+                () = interrupts.terminated.cancelled(), if !has_committed => return Err(terminated()),
+                next = interrupts.next(self.wire.receive()) => next,
+                () = async { sleep(patience.unwrap_or_default()).await }, if patience.is_some() => return Err(idle_for_too_long()),
             };
             arrived += self.admission.interrupts.silent_for() - silent_before;
             self.session.set_canceller(canceller);
@@ -201,6 +209,9 @@ impl Connection {
         {
             return Err(stopping());
         }
+        if error.state == SqlState::QUERY_CANCELED && self.admission.interrupts.terminated.is_cancelled() {
+            return Err(self.session.as_reported(terminated()));
+        }
         if error.state == SqlState::INTERNAL_ERROR {
             tracing::error!(%error, detail = error.detail, "an internal error");
         }
@@ -255,6 +266,7 @@ impl Connection {
         if status != response::TransactionStatus::Transaction {
             self.prepared.close_portals(&self.session);
         }
+        self.patience = self.session.wait_for_client();
         self.wire.send(ReadyForQuery::new(status))?;
         self.wire.flush().await
     }
@@ -409,6 +421,14 @@ impl Connection {
 fn stopping() -> Error {
     Error::new(SqlState::ADMIN_SHUTDOWN, "terminating connection because this node is stopping")
         .with_hint("Connect to another node: any of them runs any query.")
+}
+
+fn terminated() -> Error {
+    Error::new(SqlState::ADMIN_SHUTDOWN, "terminating connection due to administrator command")
+}
+
+fn idle_for_too_long() -> Error {
+    Error::new(SqlState::IDLE_IN_TRANSACTION_TIMEOUT, "terminating connection due to idle-in-transaction timeout")
 }
 
 fn rows_tag(statement: &Parsed) -> &'static str {

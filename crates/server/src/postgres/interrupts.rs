@@ -4,14 +4,21 @@ use std::{future::poll_fn, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use session::Canceller;
+use sql::Signal;
+use tokio_util::sync::CancellationToken;
 
 use super::socket::{Socket, Stream};
+
+/// Enough for a commit that is under way to be answered.
+const LAST_WORDS: Duration = Duration::from_secs(2);
 
 pub struct Interrupts {
     stream: Stream,
     socket: Socket,
     /// For all that the connection will ever run.
     connection: Canceller,
+    /// By `pg_terminate_backend`.
+    pub terminated: CancellationToken,
     state: Mutex<State>,
 }
 
@@ -27,7 +34,7 @@ struct State {
 impl Interrupts {
     pub fn new(stream: Stream, socket: Socket, connection: Canceller) -> Self {
         let state = State { request: connection.child(), is_waiting: false, has_begun: false };
-        Self { stream, socket, state: Mutex::new(state), connection }
+        Self { stream, socket, state: Mutex::new(state), connection, terminated: CancellationToken::new() }
     }
 
     /// A cancel request does nothing to an idle session. But it does apply to a statement that is still in the socket,
@@ -37,6 +44,22 @@ impl Interrupts {
         if !state.is_waiting || self.stream.has_unread_bytes() {
             state.request.cancel();
         }
+    }
+
+    pub fn signal(&self, signal: Signal) {
+        match signal {
+            Signal::Cancel => self.cancel_request(),
+            Signal::Terminate => {
+                self.terminated.cancel();
+                self.cancel_all();
+            }
+        }
+    }
+
+    /// Ends when a terminated session has had its time to say so. It may be waiting for a client that does not read.
+    pub async fn until_overdue(&self) {
+        self.terminated.cancelled().await;
+        tokio::time::sleep(LAST_WORDS).await;
     }
 
     /// Cancels everything once the client has closed its end.

@@ -119,6 +119,7 @@ impl PostgresFrontend {
                 tokio::select! {
                     _ = session => {}
                     () = interrupts.watch_for_hangup() => {}
+                    () = interrupts.until_overdue() => {}
                     () = frontend.engine.until_void(&login) => interrupts.cancel_all(),
                 }
             });

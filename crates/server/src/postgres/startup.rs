@@ -110,7 +110,8 @@ async fn open_session(
     }
 
     let admission = frontend.admit(&session, interrupts)?;
-    session.backend_pid = admission.key.0;
+    let interrupts = admission.interrupts.clone();
+    session.list_as(admission.key.0, move |signal| interrupts.signal(signal));
     wire.end_opening(session.memory().clone());
     wire.send(Authentication::Ok)?;
     wire.send(BackendKeyData::new(admission.key.0, SecretKey::I32(admission.key.1)))?;

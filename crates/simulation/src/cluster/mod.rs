@@ -308,6 +308,12 @@ impl Cluster {
         fs::remove_dir_all(&partial).and_then(|()| fs::write(partial, "")).unwrap();
     }
 
+    /// Undoes `refuse_new_files`.
+    pub fn allow_new_files(&mut self, machine: usize) {
+        let partial = self.machines[machine - 1].dir.join("shards/partial");
+        fs::remove_file(&partial).and_then(|()| fs::create_dir(partial)).unwrap();
+    }
+
     /// The node must be running.
     pub fn transport(&self, machine: usize) -> &Transport {
         &self.machines[machine - 1].node.as_ref().unwrap().transport

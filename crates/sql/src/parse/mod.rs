@@ -27,6 +27,7 @@ mod reader;
 mod resource_groups;
 mod sequences;
 mod session;
+mod signals;
 mod split;
 mod statements;
 mod table;
@@ -58,6 +59,7 @@ pub use prepared::{PreparedAt, is_untyped};
 pub use reader::{MAX_NAME_BYTES, Name, ends_in_collate, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
+pub use signals::Signal;
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
@@ -81,7 +83,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     }
     without_panics(|| {
         let statements = split::split(text).into_iter();
-        statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()
+        statements.map(|text| Ok(Parsed::new(text.whole, signals::with_signals(statements::read(&text)?)))).collect()
     })
 }
 
@@ -186,6 +188,11 @@ impl Parsed {
         }
     }
 
+    /// The columns of its answer that hold the process ids of sessions which are to get a signal.
+    pub fn signals(&self) -> &[(usize, Signal)] {
+        if let Syntax::Signal { calls, .. } = &self.0.1 { calls } else { &[] }
+    }
+
     /// What its client is to be told if it succeeds, after the severity.
     pub fn notice(&self) -> Option<(&'static str, &'static str)> {
         let unchecked = |constraints: &[Constraint]| {
@@ -288,7 +295,7 @@ impl Parsed {
 
     pub(crate) fn syntax(&self) -> &Syntax {
         match &self.0.1 {
-            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => query,
+            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } | Syntax::Signal { query, .. } => query,
             other => other,
         }
     }
@@ -307,6 +314,7 @@ pub enum Syntax {
     CopyFromFiles { table: Name, columns: Option<Vec<String>>, paths: Vec<String>, options: FileOptions },
     CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
     Declare { query: Box<Syntax>, cursor: Declaration },
+    Signal { query: Box<Syntax>, calls: Vec<(usize, Signal)> },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
     CreateMaterialized(Box<MaterializedDefinition>),

@@ -7,7 +7,12 @@ use super::{
     facts::{Facts, table, text},
     wanted::{columns_of, operators, wanted_of},
 };
-use crate::{ended::Ended, entry::Entry, history::coordinator_of, listing::Wanted};
+use crate::{
+    ended::Ended,
+    entry::Entry,
+    history::coordinator_of,
+    listing::{Listed, Wanted},
+};
 
 /// What a statement needs of these views, where it is costly to find out.
 pub struct Reads {
@@ -16,13 +21,21 @@ pub struct Reads {
     pub shard_states: bool,
     pub of_queries: Wanted,
     pub of_history: Wanted,
+    pub of_sessions: Wanted,
 }
 
 impl Facts<'_> {
     pub fn reads(&self, statement: &mut Statement) -> Reads {
         let Some(query) = sole_query(statement) else {
             let (of_queries, of_history) = (Wanted::all(), Wanted::all());
-            return Reads { profiles: true, skew: true, shard_states: true, of_queries, of_history };
+            return Reads {
+                profiles: true,
+                skew: true,
+                shard_states: true,
+                of_queries,
+                of_history,
+                of_sessions: Wanted::all(),
+            };
         };
         let (read, operators) = (sql::columns_read(query), operators(query));
         let reads_any = |names: &[&str], view: &SystemTable| {
@@ -35,6 +48,7 @@ impl Facts<'_> {
             profiles: reads_any(&["profile"], &queries) || reads_any(&["profile"], &history),
             skew: reads_any(&["shard_skew", "node_skew"], &self.sizes()),
             shard_states: reads_any(&["state", "is_owner"], &self.shards()),
+            of_sessions: wanted_of(&operators, &self.sessions()),
             of_queries: wanted_of(&operators, &queries),
             of_history: wanted_of(&operators, &history),
         }
@@ -115,6 +129,11 @@ impl Facts<'_> {
             ]
         });
         table(columns, rows)
+    }
+
+    pub fn sessions(&self) -> SystemTable {
+        let rows = self.heard.sessions.iter().map(|entry| entry.row().try_into().expect("a value for each column"));
+        table(crate::sessions::COLUMNS, rows)
     }
 
     pub fn transactions(&self) -> SystemTable {

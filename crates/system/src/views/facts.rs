@@ -26,6 +26,7 @@ pub struct Heard {
     pub vitals: Vec<(NodeId, Vitals)>,
     pub replication: Replication,
     pub transactions: Vec<open_transactions::Entry>,
+    pub sessions: Vec<crate::sessions::Entry>,
     pub queries: Vec<Entry>,
     pub history: Vec<Ended>,
     pub skews: BTreeMap<TableId, Skew>,
