@@ -11,6 +11,10 @@ const MOST_WAVES: usize = 32;
 /// What the waves of a step do again and again may add this share to it. After a failure they may double it.
 const CALM_REPEATED_SHARE: f64 = 0.05;
 
+/// The longer a step lasts and the more nodes it has, the likelier it is to meet a failure. So that share grows in proportion
+/// beyond this much work on all nodes together, counted in the least rows of a wave. That is about a minute of one node.
+const SAFE_WORK: f64 = 400.0;
+
 /// One run of a step.
 #[derive(Debug, PartialEq)]
 pub struct Wave {
@@ -30,7 +34,8 @@ pub struct Wave {
 pub fn next(step: &Step, done: &BTreeSet<SplitId>, assignment: &Assignment, step_rows: f64, has_failed: bool) -> Wave {
     let whole = Wave { splits: None, is_last: true, is_even: true, done_share: 0.0, share: 1.0, rows: step.rows };
     let Some(waves) = &step.waves else { return whole };
-    let repeated_share = if has_failed || step_rows == 0.0 { 1.0 } else { CALM_REPEATED_SHARE };
+    let risk = (assignment.owners().len() as f64 * step.rows / step_rows / SAFE_WORK).max(1.0);
+    let repeated_share = if has_failed || step_rows == 0.0 { 1.0 } else { (CALM_REPEATED_SHARE * risk).min(1.0) };
     let affordable = 1.0 + repeated_share * step.rows / waves.repeated_rows;
     let wanted = if step_rows == 0.0 { MOST_WAVES as f64 } else { affordable.min(step.rows / step_rows) };
 
@@ -108,5 +113,10 @@ mod tests {
             [vec![12; 4], vec![24; 2], vec![48]]
         );
         assert!(sizes(25.0, 30.0, 0).len() >= 3);
+    }
+
+    #[test]
+    fn a_step_that_is_likely_to_meet_a_failure_repeats_a_large_broadcast_too() {
+        assert_eq!([sizes(1.5, 25.0, 9), sizes(0.05, 25.0, 9)], [vec![48], vec![12; 4]]);
     }
 }
