@@ -42,7 +42,7 @@ async fn an_admin_finds_an_idle_transaction_on_another_node_and_ends_it() {
     let again = admin.prepare("SELECT pg_terminate_backend($1), pg_cancel_backend(NULL)").await.unwrap();
     let row = admin.query_one(&again, &[&pid.parse::<i32>().unwrap()]).await.unwrap();
     assert_eq!((row.get("pg_terminate_backend"), row.get(1)), (false, None::<bool>));
-    assert_eq!(admin.state("SELECT 1 WHERE pg_terminate_backend(1)").await, "42883");
+    assert_eq!(admin.state("SELECT 1 WHERE pg_terminate_backend(1)").await, "0A000");
 }
 
 #[tokio::test]

@@ -22,6 +22,7 @@ mod clones;
 mod cluster;
 mod deadlines;
 mod disk;
+mod drains;
 mod first_node;
 mod forgetting;
 mod growth;
