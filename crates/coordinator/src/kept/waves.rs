@@ -12,7 +12,7 @@ const MOST_WAVES: usize = 32;
 const CALM_REPEATED_SHARE: f64 = 0.05;
 
 /// The longer a step lasts and the more nodes it has, the likelier it is to meet a failure. So that share grows in proportion
-/// beyond this much work on all nodes together, counted in the least rows of a wave. That is about a minute of one node.
+/// beyond this much work on all nodes together, counted in the least rows of a wave. That is three seconds on 16 nodes.
 const SAFE_WORK: f64 = 400.0;
 
 /// One run of a step.

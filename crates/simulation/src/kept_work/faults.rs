@@ -52,6 +52,10 @@ impl Fault {
 fn meet(fault: Fault, seed: u64, root: &std::path::Path) {
     // A query, a CREATE TABLE AS, an UPDATE and a MERGE.
     let (mut cluster, scene) = (Cluster::found(seed, root, 7), scene(seed % 4));
+    // A statement of under a second stays on a node that is stopping.
+    if let Fault::Sigterm = fault {
+        cluster.network().longest_delay = Duration::from_millis(50);
+    }
     let calm = calm(&mut cluster, &scene);
     let with_fault = |moment: u32| {
         let machine = 2 + moment as usize;
@@ -61,7 +65,7 @@ fn meet(fault: Fault, seed: u64, root: &std::path::Path) {
         });
         assert_eq!(ran.rows, calm.rows, "{fault:?} at moment {moment}");
         cluster.note(format_args!(
-            "FIGURE {fault:?} {moment}: {:?} for {:?}, {} attempts, {} waves for {}",
+            "{fault:?} at moment {moment}: {:?} for {:?}, {} attempts, {} waves for {}",
             ran.took, calm.took, ran.attempts, ran.waves, calm.waves
         ));
         cluster.kill(machine);
@@ -73,6 +77,9 @@ fn meet(fault: Fault, seed: u64, root: &std::path::Path) {
     };
     let runs = Vec::from_iter((0..MOMENTS).map(with_fault));
     assert_little_is_repeated(&calm, &runs);
+    // In virtual time no turn is slow, so a node that stutters is waited for.
+    let has_moved = runs.iter().filter(|ran| ran.attempts > 1).count() > runs.len() / 2;
+    assert!(has_moved || matches!(fault, Fault::Stutter), "most faults were never met");
     let times = Vec::from_iter(runs.iter().map(|ran| ran.took));
     assert!(times.iter().all(|&took| took <= 2 * calm.took + fault.most_delay()), "{:?} became {times:?}", calm.took);
 }
