@@ -18,6 +18,12 @@ use crate::{
 /// Below this many rows for each node, an estimate is the product of too many small shares to be relied on.
 const SURE_ROWS: f64 = 4096.0;
 
+/// A frame sends a wide key that repeats only once, so partial results that leave more of the rows save few bytes.
+const FUTILE_SHARE: f64 = 0.75;
+
+/// That of a UUID.
+const WIDE_KEY_BYTES: f64 = 16.0;
+
 impl Search<'_> {
     pub fn aggregate(
         &self,
@@ -74,7 +80,14 @@ impl Search<'_> {
         }
         if let Some(merges) = merges {
             let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
-            plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+            // Hashing and copying wide keys takes as long as shuffling them, which a few bytes less do not make up for.
+            let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= WIDE_KEY_BYTES;
+            let bytes = |it: &Candidate| it.rows() * cost::encoded_row_bytes(&it.estimate, it.rows() / it.nodes());
+            let saves_little =
+                partial.rows() > FUTILE_SHARE * input.rows() && bytes(&partial) > FUTILE_SHARE * bytes(&input);
+            if !(is_founded && saves_little && keys.iter().any(is_wide)) {
+                plans.extend(self.regroup(&partial, keys).iter().map(|moved| finish(moved, merges)));
+            }
         }
         plans
     }
