@@ -13,7 +13,7 @@ use model::{Result, Tenant};
 use parking_lot::Mutex;
 
 use crate::{
-    Backstop, SpillFile, Spooled, Tenancy, Watch, crowding,
+    Backstop, Priority, SpillFile, Spooled, Tenancy, Watch, crowding,
     file_calls::await_lock,
     hot_cache::Spare,
     loans::Loans,
@@ -181,6 +181,11 @@ impl Governor {
         fits() || self.recall_loans(usize::MAX) && fits()
     }
 
+    /// Heavy work gives way to it, and is not slow for that.
+    pub fn note_short_statement(&self) {
+        self.tenants.short_statements.note();
+    }
+
     /// Limits the size of all spill files together.
     pub fn set_spill_quota(&self, bytes: u64) {
         self.disk.quota_bytes.store(bytes, Relaxed);
@@ -196,9 +201,9 @@ impl Governor {
         self.disk.quota_bytes.load(Relaxed)
     }
 
-    /// Whether the disk has no room even for segments. Spill files are refused earlier.
-    pub fn is_disk_full(&self) -> bool {
-        self.disk.is_full()
+    /// Whether the disk, and not just the quota, has no more room for spill files. Segments are refused a little later.
+    pub fn is_disk_filling(&self) -> bool {
+        self.disk.is_filling()
     }
 
     /// The size of all spill files that are open.
@@ -317,12 +322,18 @@ impl Account {
     }
 
     /// Its memory, and the tasks that are spawned for it from now on, count as this tenant's.
-    pub fn join(&self, tenant: &Tenant) -> Arc<Tenancy> {
-        let tenancy = self.0.governor.tenants.join(tenant);
+    pub fn join(&self, tenant: &Tenant, priority: Priority) -> Arc<Tenancy> {
+        let tenancy = self.0.governor.tenants.join(tenant, priority);
+        self.spill_for(tenant);
         *self.0.demand.tenancy.lock() = Arc::downgrade(&tenancy);
         self.0.spilled.was_squeezed.store(false, Relaxed);
         self.0.demand.has_quota.store(tenant.limits.memory_mib.is_some(), Relaxed);
         tenancy
+    }
+
+    /// Its spill files count as this tenant's. They can take room from a tenant who has more, and lose theirs to one who has less.
+    pub fn spill_for(&self, tenant: &Tenant) {
+        self.0.spilled.tenant.get_or_init(|| tenant.clone());
     }
 
     pub(crate) fn tenancy(&self) -> Option<Arc<Tenancy>> {

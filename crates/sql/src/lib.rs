@@ -23,6 +23,7 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, part
 pub use bind::{any_change_within, follow_recipe};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
+pub use parse::Signal;
 pub use parse::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, PreparedAt, controls_transaction, declared_type, defaulted_columns,
