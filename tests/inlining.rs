@@ -63,7 +63,6 @@ async fn inlining_ends_before_the_disks_reserve() {
     client.run("DROP TABLE t").await;
 }
 
-/// The next probe of the disk may come before the commit.
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn a_commit_just_after_a_disk_has_filled_leaves_the_reserve_alone() {
@@ -73,8 +72,7 @@ async fn a_commit_just_after_a_disk_has_filled_leaves_the_reserve_alone() {
     let client = cluster.connect(1).await;
     small_table(&client).await;
     std::fs::write(cluster.node(1).data.join("no-space"), "90").unwrap();
-    let is_refused = client.simple_query("INSERT INTO t VALUES (10, 0)").await.is_err();
-    crate::known_bug::may_show("small commits leave the disk's reserve alone", is_refused);
+    assert_eq!(client.state("INSERT INTO t VALUES (10, 0)").await, "53100");
 }
 
 #[tokio::test]

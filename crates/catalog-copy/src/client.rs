@@ -189,7 +189,7 @@ impl Client {
             if message.len() > SMALL_REQUEST_BYTES && request.service() == Service::Catalog {
                 sender.send(Bytes::new()).await?;
             }
-            sender.send_last(message).await
+            transport::writing_here(sender.send_last(message)).await
         };
         let mut sending = pin!(first.fuse());
         loop {

@@ -9,7 +9,10 @@ use std::{
 
 use catalog_state::{
     records::Record,
-    state::{builds::check_build, feed::Update},
+    state::{
+        builds::check_build,
+        feed::{Position, Update},
+    },
 };
 use model::{ClusterVersion, Result, Version};
 use parking_lot::Mutex;
@@ -24,6 +27,7 @@ use crate::{
     client::{Client, no_majority},
     directory::Directory,
     mirror::Mirror,
+    offer::Offer,
     protocol::Request,
 };
 
@@ -48,6 +52,10 @@ pub struct Follower {
     /// Held while a piece is written to the mirror's store.
     writing: tokio::sync::Mutex<()>,
     was_only_inlined: AtomicBool,
+    /// When this node last made a small commit, or was sent one.
+    last_small: Mutex<Option<Instant>>,
+    offered: Mutex<Option<Offer>>,
+    got_offer: Notify,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -67,12 +75,15 @@ impl Follower {
             got_piece: Notify::new(),
             writing: Default::default(),
             was_only_inlined: AtomicBool::new(false),
+            last_small: Mutex::default(),
+            offered: Mutex::default(),
+            got_offer: Notify::new(),
         }
     }
 
     /// The only task that pulls, so every update answers the mirror's present position.
     pub async fn run(&self, client: &Client, directory: &Directory) -> Infallible {
-        let (mut wanted, mut patience, mut last_small) = (self.wanted.subscribe(), STREAM_PATIENCE, None);
+        let (mut wanted, mut patience) = (self.wanted.subscribe(), STREAM_PATIENCE);
         loop {
             let Wanted { needed, heard_of } = *wanted.borrow_and_update();
             if heard_of <= self.version() {
@@ -80,8 +91,7 @@ impl Follower {
                 continue;
             }
             let through = needed.max(Version(self.version().0 + 1));
-            let is_in_stream = last_small.is_some_and(|at: Instant| at.elapsed() < STREAM_ENDS_AFTER);
-            match self.pull(client, through, is_in_stream.then_some(patience)).await {
+            match self.pull(client, through, self.is_in_stream().then_some(patience)).await {
                 Ok(()) => {
                     let latest = self.latest();
                     // No await may come between showing a version and fencing the processes that it has replaced. This
@@ -91,7 +101,7 @@ impl Follower {
                     patience = STREAM_PATIENCE.max(PATIENCE_PER_NODE * latest.members().len() as u32);
                     drop(latest);
                     if let Some(rest) = self.rest() {
-                        last_small = Some(Instant::now());
+                        *self.last_small.lock() = Some(Instant::now());
                         let _ = timeout(rest, wanted.wait_for(|wanted| wanted.needed > self.version())).await;
                     }
                 }
@@ -117,10 +127,17 @@ impl Follower {
                 let _ = timeout(timeouts::RENEW_LEASE_EVERY, client.ask::<()>(renewal)).await;
                 renewed = Instant::now();
             }
-            let request = Request::Pull { position, through };
-            let (mut update, mark): (Update, HistoryMark) = match patience.take() {
-                Some(patience) => client.ask_in_haste(request, patience).await?,
-                None => client.ask(request).await?,
+            let (request, patience) = (Request::Pull { position: position.clone(), through }, patience.take());
+            let pulled = async {
+                match patience {
+                    Some(patience) => client.ask_in_haste(request, patience).await,
+                    None => client.ask(request).await,
+                }
+            };
+            let (mut update, mark) = tokio::select! {
+                biased;
+                offered = self.offered_after(&position) => offered,
+                pulled = pulled => pulled?,
             };
             for (.., record) in &update.entries {
                 // The version may have risen while this node was cut off and taken for lost.
@@ -147,6 +164,40 @@ impl Follower {
         }
     }
 
+    async fn offered_after(&self, position: &Position) -> (Update, HistoryMark) {
+        loop {
+            if let Some(usable) = self.offered.lock().take().and_then(|offer| offer.after(position)) {
+                return usable;
+            }
+            self.got_offer.notified().await;
+        }
+    }
+
+    /// Takes the place of the next pull, or of the one that is under way.
+    pub fn offer(&self, offer: Offer) {
+        let version = offer.update.version;
+        *self.offered.lock() = Some(offer);
+        self.got_offer.notify_one();
+        self.want(version, version);
+    }
+
+    fn is_in_stream(&self) -> bool {
+        self.last_small.lock().is_some_and(|at| at.elapsed() < STREAM_ENDS_AFTER)
+    }
+
+    /// What to tell the leader with a pin, if that is likely to name small commits which this node lacks.
+    pub fn position_for_pin(&self) -> Option<Position> {
+        let position = self.is_in_stream().then(|| self.mirror.lock().position())?;
+        (position.cursor.is_none() && self.latest().cluster_version() >= ClusterVersion::V8).then_some(position)
+    }
+
+    /// After a small commit of this node. The next pin brings it, or else it is fetched while that pin is asked for.
+    pub fn note_own_commit(&self, version: Version) {
+        *self.last_small.lock() = Some(Instant::now());
+        let comes_with_pin = self.latest().cluster_version() >= ClusterVersion::V8;
+        self.want(if comes_with_pin { Version(0) } else { version }, version);
+    }
+
     /// How long news of the next version can wait, so that a stream of small commits travels in batches.
     pub fn rest(&self) -> Option<Duration> {
         self.was_only_inlined.load(Relaxed).then_some(STREAM_REST)
@@ -159,11 +210,6 @@ impl Follower {
 
     pub fn announce(&self, version: Version) {
         self.want(Version(0), version);
-    }
-
-    /// Begins to get a committed version that somebody is about to need.
-    pub fn prefetch(&self, version: Version) {
-        self.want(version, version);
     }
 
     fn want(&self, needed: Version, heard_of: Version) {

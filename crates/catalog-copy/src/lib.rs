@@ -21,6 +21,7 @@ mod leases;
 pub mod memo;
 mod mirror;
 pub mod node;
+pub mod offer;
 pub mod page_sums;
 pub mod protocol;
 pub mod rounds;

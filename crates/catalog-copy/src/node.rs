@@ -9,7 +9,7 @@ use std::{
     },
 };
 
-use catalog_state::{Limits, member::Profile};
+use catalog_state::{Limits, member::Profile, state::feed::Update};
 use memory::TheNode;
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
@@ -27,6 +27,7 @@ use crate::{
     leases::Holdings,
     memo::Memos,
     mirror::Mirror,
+    offer::Offer,
     protocol::{Answer, Pinned, Request},
     rounds::Rounds,
 };
@@ -117,6 +118,22 @@ impl CatalogNode {
                 outcome => return outcome,
             }
         }
+    }
+
+    /// The one call for a snapshot that these statements share. It has no deadline.
+    pub async fn pin_for(&self, statements: usize) -> Result<Pinned> {
+        let loans_in_use = self.loans.load(Ordering::Relaxed).saturating_sub(statements);
+        let Some(position) = self.follower.position_for_pin() else {
+            return self.client.keep_asking(Request::Pin { statements, loans_in_use }).await;
+        };
+        let request = Request::PinAndPull { statements, loans_in_use, position: position.clone() };
+        let (pinned, update): (Pinned, Option<Update>) = self.client.keep_asking(request).await?;
+        if let Some(update) = update {
+            self.follower.offer(Offer { position, update, mark: pinned.mark });
+            // The follower runs on this thread. If it goes first, the statements are woken once and not twice.
+            tokio::task::yield_now().await;
+        }
+        Ok(pinned)
     }
 
     /// Sends a request whose loss does no harm.

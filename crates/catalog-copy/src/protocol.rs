@@ -72,6 +72,9 @@ pub enum Request {
     RenewEach { pins: Vec<Version>, intents: Vec<IntentId> },
     /// To the leader, for `Writes` and the `Readable` versions. It needs `ClusterVersion::V7`.
     WritesAndReadable,
+    /// As `Pin`, for `Pinned` and an `Option<Update>`: the small commits since `position`, if they are few and nothing else
+    /// has happened. It needs `ClusterVersion::V8`.
+    PinAndPull { statements: usize, loans_in_use: usize, position: Position },
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -131,6 +134,7 @@ impl Request {
             _ => matches!(
                 self,
                 Self::Pin { .. }
+                    | Self::PinAndPull { .. }
                     | Self::Propose(_)
                     | Self::Renew { .. }
                     | Self::RenewEach { .. }
@@ -160,6 +164,7 @@ impl Request {
         match self {
             Self::After(_, request) => request.service(),
             Self::Pin { .. }
+            | Self::PinAndPull { .. }
             | Self::Contains(_)
             | Self::CheckLeases { .. }
             | Self::Renew { .. }

@@ -11,6 +11,7 @@ use catalog_state::{
         Command, Outcome,
         feed::{Position, Update, too_old},
         objects,
+        small_commits::SmallFeed,
     },
 };
 use health::{Evidence, Judge};
@@ -37,6 +38,11 @@ use crate::{
 /// Raft reads all committed entries into memory before it applies them. So a follower takes no more entries while it has
 /// this much to apply.
 const UNAPPLIED_BYTES: usize = 2 << 20;
+
+/// The answer to a pin brings at most so many small commits, of this size together. The leader's one thread makes it, and
+/// it shares a connection with the heartbeats. A node that lacks more pulls from its own voter.
+const OFFERED_VERSIONS: u64 = 64;
+const OFFERED_BYTES: usize = 16 << 10;
 
 pub type Raft = openraft::Raft<Types, Machine>;
 
@@ -220,16 +226,13 @@ impl Voter {
             }
             _ if !self.is_leader() => return None,
             Request::Pin { statements, loans_in_use } => {
-                let confirmer = self.confirmer.clone();
-                let confirm = move |_| async move { confirmer.is_current().await };
-                self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
-                let mark = self.machine.applied().borrow().mark();
-                let mut office = self.office.lock();
-                let tickets_lent =
-                    (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
-                // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
-                (0..statements).for_each(|_| office.judge.count_statement());
-                Answer::done(&Pinned { mark, verdicts: office.judge.verdicts(), tickets_lent })
+                Answer::done(&self.pin(from, statements, loans_in_use).await?.0)
+            }
+            Request::PinAndPull { statements, loans_in_use, position } => {
+                let (pinned, feed) = self.pin(from, statements, loans_in_use).await?;
+                let is_near = pinned.mark.version.0.saturating_sub(position.version.0) <= OFFERED_VERSIONS;
+                let update = feed.filter(|_| is_near).and_then(|feed| feed.update(from, &position, OFFERED_BYTES));
+                Answer::done(&(pinned, update.filter(Update::is_only_inlined)))
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
@@ -286,6 +289,24 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    /// With the small commits that lead up to its version. None unless a majority confirms that this voter leads.
+    async fn pin(
+        &self,
+        from: NodeId,
+        statements: usize,
+        loans_in_use: usize,
+    ) -> Option<(Pinned, Option<Arc<SmallFeed>>)> {
+        let confirmer = self.confirmer.clone();
+        let confirm = move |_| async move { confirmer.is_current().await };
+        self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
+        let (feed, mark) = self.small_feed();
+        let mut office = self.office.lock();
+        let tickets_lent = (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
+        // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
+        (0..statements).for_each(|_| office.judge.count_statement());
+        Some((Pinned { mark, verdicts: office.judge.verdicts(), tickets_lent }, feed))
     }
 
     /// Any applied state will do, however stale: an intent that is over stays over.
@@ -349,12 +370,14 @@ impl Voter {
     }
 
     fn update_from_memory(&self, node: NodeId, position: &Position) -> Option<(Update, HistoryMark)> {
-        let (feed, mark) = {
-            let applied = self.machine.applied();
-            let applied = applied.borrow();
-            (applied.small_feed.clone()?, applied.mark())
-        };
-        Some((feed.update(node, position, self.limits.piece_bytes)?, mark))
+        let (feed, mark) = self.small_feed();
+        Some((feed?.update(node, position, self.limits.piece_bytes)?, mark))
+    }
+
+    fn small_feed(&self) -> (Option<Arc<SmallFeed>>, HistoryMark) {
+        let applied = self.machine.applied();
+        let applied = applied.borrow();
+        (applied.small_feed.clone(), applied.mark())
     }
 
     pub async fn reach(&self, version: Version) -> Option<()> {

@@ -1,8 +1,4 @@
-use std::{
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use catalog_copy::{
     HistoryMark, Needed, Snapshot,
@@ -158,10 +154,7 @@ impl Catalog {
     /// Statements that begin together share it.
     pub async fn pin_with_ticket(&self, user: &str) -> Result<(Pin, Option<Ticket>)> {
         let (loan, node, threads) = (Loan::new(self.node.clone()), self.node.clone(), self.node.transport.io_runtime());
-        let call = move |statements| async move {
-            let loans_in_use = node.loans.load(Relaxed).saturating_sub(statements);
-            node.client.keep_asking(Request::Pin { statements, loans_in_use }).await
-        };
+        let call = move |statements| async move { node.pin_for(statements).await };
         let shared = Deadline::current().wait_for(self.node.pins_of_statements.share(&threads, call)).await;
         let (pinned, place) = shared.flatten().ok_or_else(no_majority)?;
         let pinned = pinned?;
@@ -329,6 +322,24 @@ impl Catalog {
         Ok(Intent::new(self.node.clone(), IntentId(self.propose(Command::BeginWrite).await?)))
     }
 
+    /// As `begin_write` and then `pin_with_ticket`, but side by side where that gives the same.
+    pub async fn begin_write_and_pin(&self, user: &str) -> Result<(Intent, Pin, Option<Ticket>)> {
+        let intent = match self.spare_intents.take() {
+            Some(spare) => spare,
+            None if has_rows(&self.latest()) => {
+                let (intent, pinned) = tokio::join!(self.begin_write(), self.pin_with_ticket(user));
+                let (intent, (pin, ticket)) = (intent?, pinned?);
+                // The rows that a pin keeps hold the shard map still too.
+                if has_rows(pin.snapshot()) {
+                    return Ok((intent, pin, ticket));
+                }
+                intent
+            }
+            None => self.begin_write().await?,
+        };
+        self.pin_with_ticket(user).await.map(|(pin, ticket)| (intent, pin, ticket))
+    }
+
     /// An id that no table has had, so that a table's segments can be written before it is created.
     pub async fn reserve_table_id(&self) -> Result<TableId> {
         Ok(TableId(u32::try_from(self.propose(Command::ReserveTableId).await?).map_err(Error::internal)?))
@@ -379,10 +390,10 @@ impl Catalog {
                 }
             }
             Err(_) => intent.ended(),
-            // Only a snapshot can see such a commit, and that waits for it then. It comes while the next one is asked for.
+            // Only a snapshot can see such a commit, and that waits for it then.
             Ok(version) if is_small => {
                 intent.ended();
-                self.node.follower.prefetch(*version);
+                self.node.follower.note_own_commit(*version);
             }
             Ok(version) => {
                 intent.ended();
@@ -495,6 +506,10 @@ impl Catalog {
         command.check_allowed_in(self.node.follower.latest().cluster_version())?;
         self.node.client.ask(Request::Propose(command)).await
     }
+}
+
+fn has_rows(snapshot: &Snapshot) -> bool {
+    snapshot.all_unflushed().next().is_some() || snapshot.loaded_tables().next().is_some()
 }
 
 pub fn unknown_outcome() -> Error {

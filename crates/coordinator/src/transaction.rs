@@ -120,14 +120,13 @@ impl Transaction {
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
-        // The intent comes first, because it holds the shard map of an empty cluster still.
+        let mut lent = None;
         if writes && self.intent.is_none() {
-            self.intent = Some(Box::pin(node.unless_unfit(node.catalog.begin_write())).await?);
+            lent = Box::pin(node.unless_unfit(self.begin_writing(node, user))).await?;
         }
         if let Some((intent, turn)) = self.intent.as_ref().zip(self.wanted_turn.take()) {
             Box::pin(node.unless_unfit(keys::take_turn(node, intent, turn))).await?;
         }
-        let mut lent = None;
         if self.pin.is_none() {
             let (pin, ticket) = Box::pin(node.unless_unfit(node.catalog.pin_with_ticket(user))).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
@@ -140,6 +139,20 @@ impl Transaction {
         }
         self.writes.iter_mut().for_each(|(_, written)| written.kept.coalesce());
         Ok((self.peek(node).await?, lent))
+    }
+
+    /// Opens its intent. It takes the snapshot too, unless there is one or it must first wait for a turn.
+    async fn begin_writing(&mut self, node: &Coordinator, user: &str) -> Result<Option<Ticket>> {
+        let begin = async {
+            if self.pin.is_some() || self.wanted_turn.is_some() {
+                self.intent = Some(node.catalog.begin_write().await?);
+                return Ok(None);
+            }
+            let (intent, pin, ticket) = node.catalog.begin_write_and_pin(user).await?;
+            (self.intent, self.pin) = (Some(intent), Some(Arc::new(pin)));
+            Ok(ticket)
+        };
+        tokio::join!(begin, node.shards.look_at_room()).0
     }
 
     async fn shrink_listings(&mut self, node: &Coordinator) -> Result<()> {

@@ -29,6 +29,7 @@ use crate::{
     pipeline::Pipelines,
     report::Report,
     sink::{Analyze, Write, export, fill},
+    workers::in_own_slices,
 };
 
 /// Gives `Sent` for each exchange that this node sends to, and then `Done`. Dropping it stops the fragments.
@@ -71,7 +72,7 @@ fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<(Tasks<Result<Up>>, Repo
     let (mut pipelines, mut tasks) = (Pipelines::new(&run, orders), Tasks::default());
     for job in orders.stage.jobs.iter().filter(|job| run.participant.is_among(&job.nodes)) {
         let work = into_sink(&run, job, &mut pipelines)?.map_ok(|report| Up::Done(Box::new(report)));
-        tasks.spawn(Caller, run.sink_cpu.over(work).in_current_span());
+        tasks.spawn(Caller, in_own_slices(run.sink_cpu.over(work)).in_current_span());
     }
     for plan in orders.stage.operators() {
         if let Operator::Exchange(exchange) = &plan.operator

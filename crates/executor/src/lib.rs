@@ -130,7 +130,9 @@ impl Executor {
         let served = node.clone();
         node.transport.serve(Service::Load, move |from, channel| load::serve(served.clone(), from, channel));
         let (served, _on_these_threads) = (node.clone(), node.workers.short.enter());
-        node.transport.serve(Service::Fetch, move |_, channel| fetch::serve(served.clone(), channel));
+        node.transport.serve(Service::Fetch, move |_, channel| {
+            workers::in_own_slices(Box::pin(fetch::serve(served.clone(), channel)))
+        });
         Self(node.clone())
     }
 

@@ -8,7 +8,7 @@ use model::{Batches, Column, Error, Result, Type, files::Export};
 use statistics::Collector;
 use tracing::Instrument;
 
-use crate::{participant::Participant, report::Report};
+use crate::{participant::Participant, report::Report, workers::in_own_slices};
 
 /// About the most that a collector's sample of rows takes.
 const SAMPLE_BYTES: usize = 2 << 20;
@@ -41,7 +41,8 @@ pub async fn fill(sink: impl Sink, streams: Vec<Batches>) -> Result<Report> {
     let (sink, mut tasks, mut report) = (Arc::new(sink), Tasks::default(), Report::default());
     for (worker, share) in shares.into_iter().enumerate() {
         let sink = sink.clone();
-        tasks.spawn(Caller, async move { sink.drain(worker, operators::merge(share)).await }.in_current_span());
+        let drained = Box::pin(async move { sink.drain(worker, operators::merge(share)).await });
+        tasks.spawn(Caller, in_own_slices(drained).in_current_span());
     }
     while let Some(drained) = tasks.join_next().await {
         report.merge(drained.map_err(Error::internal)??);

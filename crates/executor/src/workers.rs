@@ -1,3 +1,5 @@
+use std::{future::poll_fn, pin::pin};
+
 use catalog::Class;
 use tokio::runtime::Handle;
 
@@ -21,4 +23,15 @@ impl Workers {
             Class::Heavy => &self.heavy,
         }
     }
+}
+
+/// For the whole of a task, which then begins a time slice whenever it is woken. Otherwise a lookup would inherit the
+/// rest of its predecessor's slice, yield at once, and wait for a turn of every long scan on the thread.
+pub(crate) async fn in_own_slices<T>(task: impl Future<Output = T>) -> T {
+    let mut task = pin!(task);
+    poll_fn(|context| {
+        memory::start_time_slice();
+        task.as_mut().poll(context)
+    })
+    .await
 }

@@ -2,30 +2,39 @@
 
 use std::{
     convert::Infallible,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
 use catalog::Step;
+use memory::TheNode;
 use model::ShardId;
 use parking_lot::Mutex;
 use storage::Disk;
 use timeouts::PROBE_EVERY;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Shards;
 
 /// A replica that did not fit is taken away, and its files with it. That room must not draw the same replica back at once.
 const SHORTAGE_REMEMBERED: Duration = Duration::from_secs(600);
 
-/// Inlined rows are written without a look at the free space. So inlining ends this far from the reserve, which is for
-/// what may be committed between two probes.
+/// Voters write inlined rows without a look at their free space. So inlining ends this far from the reserve, which is for
+/// what may be committed meanwhile.
 const INLINING_MARGIN_BYTES: u64 = 64 << 20;
 
 #[derive(Default)]
 pub(crate) struct Room {
     is_full: AtomicBool,
     is_nearly_full: AtomicBool,
+    /// Whether the last probe could not write for lack of room, whatever the disk says of its free space.
+    had_no_room: AtomicBool,
+    /// Held during a look at the free space, so that a disk which hangs takes only one thread.
+    looking: Arc<tokio::sync::Mutex<()>>,
+    look_hangs: AtomicBool,
     /// The bytes that were last found not to fit, and when.
     shortage: Mutex<Option<(u64, Instant)>>,
 }
@@ -41,17 +50,43 @@ impl Room {
         let shortage = self.shortage.lock().filter(|(_, since)| since.elapsed() < SHORTAGE_REMEMBERED);
         let is_short = shortage.is_some_and(|(bytes, _)| disk.check_room(bytes).is_err());
         self.is_full.store(had_no_room || is_short, Relaxed);
-        self.is_nearly_full.store(had_no_room || disk.check_room(INLINING_MARGIN_BYTES).is_err(), Relaxed);
+        self.had_no_room.store(had_no_room, Relaxed);
+        self.look(disk);
+    }
+
+    fn look(&self, disk: &Disk) {
+        self.is_nearly_full.store(disk.check_room(INLINING_MARGIN_BYTES).is_err(), Relaxed);
+        self.look_hangs.store(false, Relaxed);
     }
 }
 
 impl Shards {
+    /// Before a transaction's first write, since the disk may have filled since the last probe. If the disk does not answer,
+    /// what it said last stands.
+    pub async fn look_at_room(&self) {
+        if self.inline_limit_bytes() == 0 || self.0.room.look_hangs.load(Relaxed) {
+            return;
+        }
+        let look = async {
+            let (turn, this) = (self.0.room.looking.clone().lock_owned().await, self.clone());
+            memory::spawn_blocking(TheNode, move || {
+                let _turn = turn;
+                this.0.room.look(&this.0.disk)
+            })
+            .await
+        };
+        if timeout(PROBE_EVERY, look).await.is_err() {
+            self.0.room.look_hangs.store(true, Relaxed);
+        }
+    }
+
     /// Whether inlined rows would leave the voters' reserves alone. A voter's report takes a few seconds, and disks tend
     /// to fill together, so this node's own disk serves as the early warning.
     pub fn disks_have_room_to_inline(&self) -> bool {
         let latest = self.0.catalog.latest();
         let mut voters = latest.voters().iter().filter_map(|&voter| latest.member(voter));
-        !self.0.room.is_nearly_full.load(Relaxed) && voters.all(|voter| !voter.is_full)
+        let Room { is_nearly_full, had_no_room, .. } = &self.0.room;
+        !is_nearly_full.load(Relaxed) && !had_no_room.load(Relaxed) && voters.all(|voter| !voter.is_full)
     }
 
     /// A new replica and a split each need room for all of the shard.

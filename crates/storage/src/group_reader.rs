@@ -23,6 +23,9 @@ const SPARSE_ONE_IN: usize = 8;
 /// The same for a comparison that needs only the offsets of the values, which are narrower and need no batch.
 const SPARSE_FOR_OFFSETS_ONE_IN: usize = 64;
 
+/// A condition on text runs on all rows if at most one in this many has been dropped. Copying the others would cost more.
+const DENSE_LACKS_ONE_IN: usize = 8;
+
 /// Reads one row group: the filter's conditions one by one, and then the delivered columns of the rows that are left.
 pub(crate) struct GroupReader<'a> {
     request: &'a ScanRequest,
@@ -145,7 +148,8 @@ impl<'a> GroupReader<'a> {
             return Ok(on_all_rows(model::take_bits(answers, chunk.keys(&all, source)?.values())));
         }
 
-        let only_selected = condition.guarded || condition.reads_strings || selection.rows * SPARSE_ONE_IN < all.rows;
+        let copies_few = condition.reads_strings && (all.rows - selection.rows) * DENSE_LACKS_ONE_IN > all.rows;
+        let only_selected = condition.guarded || copies_few || selection.rows * SPARSE_ONE_IN < all.rows;
         if let (Some(wanted), &[input], false) = (&condition.stored_range, &condition.inputs[..], condition.guarded)
             && selection.rows * SPARSE_FOR_OFFSETS_ONE_IN >= all.rows
             && let Some(chunk) = &mut self.chunks[input]

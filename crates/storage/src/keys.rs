@@ -1,11 +1,14 @@
 //! The few values that a scan wants of one column: the literals of `=` and IN, or the keys of a join's small side.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    ops::RangeInclusive,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::{
-    array::{ArrayRef, AsArray},
+    array::{Array, ArrayRef, AsArray, Int64Array},
     buffer::BooleanBuffer,
-    compute::cast,
+    compute::{cast, max, min},
     datatypes::{DataType, Int32Type, Int64Type},
 };
 use hashbrown::HashSet;
@@ -56,6 +59,13 @@ impl Keys {
         })
     }
 
+    /// The range of the `values` that the keys were made from, if they are all integers within it.
+    pub fn gapless(&self, values: &ArrayRef) -> Option<RangeInclusive<i64>> {
+        let values = as_integers(values).filter(|values| values.null_count() == 0)?;
+        let (least, greatest) = (min(&values)?, max(&values)?);
+        (greatest.abs_diff(least) == self.hashes.len() as u64 - 1).then_some(least..=greatest)
+    }
+
     /// Those from the lowest hash to the highest.
     pub fn within(&self, (low, high): (u64, u64)) -> &[u64] {
         let from_low = &self.hashes[self.hashes.partition_point(|&hash| hash < low)..];
@@ -67,25 +77,35 @@ impl Keys {
 struct Integers {
     sieve: Vec<u64>,
     all: HashSet<i64>,
+    /// The least key, if the sieve has a bit for each integer from there to the greatest. Then it decides alone.
+    exact_from: Option<i64>,
+}
+
+fn as_integers(values: &ArrayRef) -> Option<Int64Array> {
+    Some(cast(Some(values).filter(|it| it.data_type().is_integer())?, &DataType::Int64).ok()?.as_primitive().clone())
 }
 
 impl Integers {
     fn new(values: &ArrayRef) -> Option<Self> {
-        let values = cast(Some(values).filter(|it| it.data_type().is_integer())?, &DataType::Int64).ok()?;
+        let values = as_integers(values)?;
         let mut all = HashSet::<i64>::with_capacity(values.len());
-        all.extend(values.as_primitive::<Int64Type>().iter().flatten());
+        all.extend(values.iter().flatten());
         let words = (all.len() * SIEVE_BITS_PER_KEY / 64).next_power_of_two();
         let mut sieve = vec![0; words];
         all.iter().for_each(|&key| sieve[(key >> 6) as usize & (words - 1)] |= 1 << (key & 63));
-        Some(Self { sieve, all })
+        let is_exact = |&least: &i64| all.iter().all(|key| key.abs_diff(least) < 64 * words as u64);
+        Some(Self { exact_from: min(&values).filter(is_exact), sieve, all })
     }
 
     fn among(&self, values: &[impl Copy + Into<i64>]) -> BooleanBuffer {
-        BooleanBuffer::collect_bool(values.len(), |row| {
-            let value = values[row].into();
-            let word = self.sieve[(value >> 6) as usize & (self.sieve.len() - 1)];
-            word >> (value & 63) & 1 == 1 && self.all.contains(&value)
-        })
+        let passes = |value: i64| self.sieve[(value >> 6) as usize & (self.sieve.len() - 1)] >> (value & 63) & 1 == 1;
+        let (rows, value, bits) = (values.len(), |row: usize| values[row].into(), 64 * self.sieve.len() as u64);
+        match self.exact_from {
+            Some(least) => BooleanBuffer::collect_bool(rows, |row| {
+                passes(value(row)) & (value(row) >= least) & (value(row).abs_diff(least) < bits)
+            }),
+            None => BooleanBuffer::collect_bool(rows, |row| passes(value(row)) && self.all.contains(&value(row))),
+        }
     }
 }
 
@@ -114,4 +134,31 @@ fn alternatives<'a>(condition: &'a Expr, pairs: &mut Vec<(&'a Expr, &'a Expr)>) 
         _ => return None,
     }
     Some(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn integer_keys_pass_exactly_their_rows_however_they_are_spread() {
+        let rows = Vec::from_iter((-300..300).chain([i64::MIN, i64::MIN + 64, i64::MAX - 64, i64::MAX]));
+        let cases: [(&[i64], _); 6] = [
+            (&[7, 7], Some(7..=7)),
+            (&[1, -1, 0, 1], Some(-1..=1)),
+            (&[-60, 3, 67], None),
+            (&[0, 128], None),
+            (&[i64::MAX], Some(i64::MAX..=i64::MAX)),
+            (&[i64::MIN, i64::MAX], None),
+        ];
+        for (wanted, range) in cases {
+            let values: ArrayRef = Arc::new(Int64Array::from(wanted.to_vec()));
+            let keys = Keys::new(0, &values);
+            let passed = keys.filter(&values)(&[Arc::new(Int64Array::from(rows.clone()))]);
+            assert!(passed.iter().eq(rows.iter().map(|row| wanted.contains(row))), "{wanted:?}");
+            assert_eq!(keys.gapless(&values), range);
+        }
+        let with_null: ArrayRef = Arc::new(Int64Array::from(vec![Some(1), None, Some(3)]));
+        assert_eq!(Keys::new(0, &with_null).gapless(&with_null), None);
+    }
 }

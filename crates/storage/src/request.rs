@@ -178,7 +178,7 @@ impl ScanRequest {
             let condition = Condition {
                 check: Check::RuntimeFilter(keys.filter(values), Backoff { is_never: true, ..Backoff::default() }),
                 test: Test::among(position, ty, values),
-                stored_range: None,
+                stored_range: ty.arrow().is_integer().then(|| keys.gapless(values)).flatten(),
                 inputs: vec![column],
                 schema: schema_of([ty]),
                 guarded: false,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, BooleanArray, Scalar, StringArray},
+    array::{Array, ArrayRef, AsArray, BooleanArray, BooleanBufferBuilder, Scalar, StringArray},
     compute::kernels::comparison,
 };
 use memchr::memmem::Finder;
@@ -38,11 +38,13 @@ pub fn like(call: &Call) -> Result<ArrayRef> {
         && pattern.len() <= MOST_PREPARED_BYTES
         && !pattern.contains(['_', '\\'])
     {
-        // Arrow has loops for a whole text, its start, its end and one part of it. For others it compiles a regex.
-        let inner = pattern.strip_prefix('%').unwrap_or(pattern);
-        return Ok(Arc::new(match inner.strip_suffix('%').unwrap_or(inner).contains('%') {
-            true => like_parts(texts, pattern),
-            false => comparison::like(texts, &Scalar::new(patterns))?,
+        // Arrow has loops for a whole text, its start and its end. Others it searches row by row, or with a regex.
+        let is_at_an_end = |plain: Option<&str>| plain.is_some_and(|plain| !plain.contains('%'));
+        let is_simple =
+            [Some(pattern), pattern.strip_prefix('%'), pattern.strip_suffix('%')].into_iter().any(is_at_an_end);
+        return Ok(Arc::new(match is_simple {
+            true => comparison::like(texts, &Scalar::new(patterns))?,
+            false => like_parts(texts, pattern),
         }));
     }
     let (texts, patterns) = (Input::<Text>::new(&call.args[0]), Input::<Text>::new(&call.args[1]));
@@ -69,9 +71,37 @@ fn like_parts(texts: &StringArray, pattern: &str) -> BooleanArray {
     let after = |rest: usize, finder: &Finder, text: &str| {
         Some(rest + finder.find(&text.as_bytes()[rest..])? + finder.needle().len())
     };
-    BooleanArray::from_unary(texts, |text| {
+    let has_all = |text: &str| {
         let inside = text.strip_prefix(first).and_then(|text| text.strip_suffix(last));
         inside.and_then(|inside| finders.iter().try_fold(0, |rest, finder| after(rest, finder, inside))).is_some()
+    };
+    let longest = finders.iter().max_by_key(|finder| finder.needle().len());
+    // The start and the end of a text rule most rows out by themselves.
+    let Some(longest) = longest.filter(|it| !it.needle().is_empty() && first.is_empty() && last.is_empty()) else {
+        return BooleanArray::from_unary(texts, has_all);
+    };
+    let mut passed = BooleanBufferBuilder::new(texts.len());
+    passed.append_n(texts.len(), false);
+    rows_containing(texts, longest)
+        .filter(|&row| finders.len() == 1 || has_all(texts.value(row)))
+        .for_each(|row| passed.set_bit(row, true));
+    BooleanArray::new(passed.finish(), texts.nulls().cloned())
+}
+
+/// It searches the bytes of all rows at once, since a short text is over before a vector loop has begun to pay.
+fn rows_containing<'a>(texts: &'a StringArray, part: &'a Finder) -> impl Iterator<Item = usize> + 'a {
+    let (offsets, mut next) = (texts.value_offsets(), 0);
+    let bytes = &texts.value_data()[..offsets[texts.len()] as usize];
+    std::iter::from_fn(move || {
+        loop {
+            let from = offsets[next] as usize;
+            let found = from + part.find(&bytes[from..])?;
+            next += offsets[next..].iter().position(|&start| start as usize > found)?;
+            // A match that reaches into the next row is the last that begins in this one.
+            if found + part.needle().len() <= offsets[next] as usize {
+                return Some(next - 1);
+            }
+        }
     })
 }
 
@@ -136,6 +166,32 @@ pub mod tests {
             assert_eq!(found, expected, "{pattern}");
             if pattern.contains('%') && !pattern.contains(['_', '\\']) {
                 assert_eq!(like_parts(&texts, &pattern), expected, "{pattern}");
+            }
+        }
+    }
+
+    #[test]
+    fn a_part_is_found_only_within_one_row_of_a_slice() {
+        let texts = StringArray::from(vec![
+            Some("ab"),
+            Some("xa"),
+            Some("b"),
+            None,
+            Some(""),
+            Some("aab"),
+            Some("a"),
+            Some("bab"),
+        ]);
+        for (start, rows) in
+            (0..=texts.len()).flat_map(|start| (0..=texts.len() - start).map(move |rows| (start, rows)))
+        {
+            for pattern in ["%ab%", "%a%ab%", "%ba%"] {
+                let (texts, wanted) = (texts.slice(start, rows), StringArray::new_scalar(pattern));
+                assert_eq!(
+                    like_parts(&texts, pattern),
+                    comparison::like(&texts, &wanted).unwrap(),
+                    "{pattern} {texts:?}"
+                );
             }
         }
     }
