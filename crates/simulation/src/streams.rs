@@ -53,3 +53,37 @@ fn lookups_and_small_commits_do_not_wait_for_a_node_that_is_cut_off() {
         stays_prompt(seed, root, 2 + seed as usize % 5, |cluster, node| cluster.isolate(&[node]))
     });
 }
+
+/// Each call to the leader has one round trip among the voters in it, so that makes four.
+#[test]
+fn an_insert_of_one_row_waits_for_two_calls_after_a_pause_and_in_a_stream() {
+    const DELAY: Duration = Duration::from_millis(150);
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_inlining(seed, root, 6, 256 << 10);
+        cluster
+            .execute(1, "CREATE TABLE t AS SELECT k, k AS v FROM generate_series(1, 5000) k DISTRIBUTED BY (k)")
+            .unwrap();
+        cluster.execute(1, "ANALYZE t").unwrap();
+        cluster.run_for(Duration::from_secs(10));
+        let voters = cluster.voters_known_to(1);
+        let far = (1..=6).find(|&machine| !voters.contains(&cluster.transport(machine).me())).unwrap();
+        cluster.execute(far, "INSERT INTO t VALUES (0, 0)").unwrap();
+        cluster.run_for(Duration::from_secs(2));
+        cluster.network().late = Some((far, DELAY));
+        let mut rows = 5001;
+        for turn in 0..6 {
+            let (sent, reply) = (cluster.now(), cluster.submit(far, "INSERT INTO t VALUES (0, 0)"));
+            rows += 1;
+            while reply.get().is_none() {
+                if turn > 0 {
+                    cluster.execute(1, "INSERT INTO t VALUES (0, 0)").unwrap();
+                    rows += 1;
+                }
+                cluster.run_for(DELAY / 5);
+            }
+            let (ended, outcome) = reply.get().unwrap();
+            assert!(outcome.is_ok() && *ended - sent < DELAY * 5 / 2, "{turn}: {:?}, {outcome:?}", *ended - sent);
+        }
+        assert_eq!(cluster.execute(far, "SELECT count(*) FROM t").unwrap(), [[Value::Int(rows)]]);
+    });
+}

@@ -3,12 +3,13 @@
 use catalog_state::{
     Deleted, Inlined, KeyClaim, KeyHash, KeyRows, NewKeys, Page, Premise, Wanted,
     samples::vector,
-    state::{inlined, objects::Overlay},
+    state::{feed::Position, inlined, objects::Overlay},
 };
 use model::{ClusterVersion, RowId};
 use rand::{prelude::*, rngs::StdRng};
 
 use super::*;
+use crate::offer::Offer;
 
 impl Bench {
     fn inlining(nodes: u16) -> Self {
@@ -64,6 +65,27 @@ fn all_commits(mut wanted: Wanted, page: impl Fn(Wanted) -> Result<Page<Inlined>
         wanted.after = through;
     }
     Ok(all)
+}
+
+#[test]
+fn an_offer_gives_a_mirror_just_the_commits_that_it_still_lacks() {
+    let (mut bench, node) = (Bench::inlining(3), NodeId(1));
+    let mut mirror = mirror(node);
+    bench.pull(node, &mut mirror);
+    let (asked_at, mut positions) = (mirror.position(), vec![mirror.position()]);
+    for hash in 0..3 {
+        bench.insert(ORDERS, &[hash]).unwrap();
+        bench.pull(node, &mut mirror);
+        positions.push(mirror.position());
+    }
+    let update = |position: &Position| bench.state.small_feed().unwrap().update(node, position, 1 << 20).unwrap();
+    let offer = |at: &Position| Offer { position: at.clone(), update: update(at), mark: Default::default() };
+    for now in &positions[..3] {
+        assert_eq!(model::encode(&offer(&asked_at).after(now).unwrap().0), model::encode(&update(now)));
+    }
+    assert!(offer(&asked_at).after(&positions[3]).is_none());
+    assert!(offer(&positions[1]).after(&asked_at).is_none());
+    assert!(offer(&asked_at).after(&Position { manifests: Vec::new(), ..asked_at.clone() }).is_none());
 }
 
 #[test]
