@@ -70,6 +70,8 @@ fn all_commits(mut wanted: Wanted, page: impl Fn(Wanted) -> Result<Page<Inlined>
 #[test]
 fn an_offer_gives_a_mirror_just_the_commits_that_it_still_lacks() {
     let (mut bench, node) = (Bench::inlining(3), NodeId(1));
+    // The first write stores the shard map, which is no small commit.
+    bench.insert(ORDERS, &[0]).unwrap();
     let mut mirror = mirror(node);
     bench.pull(node, &mut mirror);
     let (asked_at, mut positions) = (mirror.position(), vec![mirror.position()]);
