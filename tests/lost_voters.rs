@@ -51,7 +51,7 @@ async fn the_catalog_outlives_its_voters() {
         () = write => {}
         () = destroy => {}
     }
-    voters.iter().for_each(|&voter| std::fs::remove_dir_all(cluster.node(voter).data).unwrap());
+    voters[1..].iter().for_each(|&voter| std::fs::remove_dir_all(cluster.node(voter).data).unwrap());
     assert!(recover(&cluster, others[4], &["--confirm"]).await.is_err());
     let listen = |number| cluster.node(number).listen;
     let mut gone = shardline();
@@ -78,4 +78,10 @@ async fn the_catalog_outlives_its_voters() {
         client.row("SELECT count(*) FROM shardline.nodes WHERE is_voter").await == "5"
     })
     .await;
+
+    let (restart, catalog) = (format!("restart --node n{}", voters[0]), cluster.node(voters[0]).data.join("catalog"));
+    assert!(cluster.try_launcher(&restart).await.unwrap_err().contains("was one of its voters"));
+    ["voter.redb", "voter.wal"].into_iter().for_each(|name| std::fs::remove_file(catalog.join(name)).unwrap());
+    cluster.launcher(&restart).await;
+    assert_eq!(cluster.connect(voters[0]).await.row("SELECT count(*) FROM old").await, "200000");
 }

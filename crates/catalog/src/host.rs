@@ -30,6 +30,8 @@ pub struct Host {
     pub is_founding: watch::Sender<bool>,
     /// It was started as a cluster of one, so that no copy of its disk can be from before others joined.
     pub is_alone: bool,
+    /// When this process started.
+    pub found_voter_files: bool,
     /// Has one permit, for saving the identity of a running node.
     pub identity_turn: Semaphore,
 }

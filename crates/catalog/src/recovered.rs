@@ -23,7 +23,9 @@ impl Host {
 
     async fn go_over_to(&self, lineage: Lineage) -> Result<()> {
         let dir = self.membership.dir.clone();
-        if self.node.directory.voters().contains(&self.node.id) && catalog_voter::has_files(&dir)? {
+        // A voter that finds no files makes empty ones, which are nothing to keep.
+        let has_a_log = self.found_voter_files || self.membership.voter().is_some();
+        if self.node.directory.voters().contains(&self.node.id) && has_a_log {
             return Err(still_votes());
         }
         self.membership.leave().await;

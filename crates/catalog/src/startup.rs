@@ -57,6 +57,7 @@ impl Host {
             predecessors: identity.predecessors.clone(),
             is_founding: watch::Sender::new(identity.founding),
             is_alone: matches!(start, Start::Alone),
+            found_voter_files: catalog_voter::has_files(&dir)?,
             identity_turn: Semaphore::new(1),
         });
         let memo = node.memos.read()?;
