@@ -72,6 +72,8 @@ pub enum Request {
     RenewEach { pins: Vec<Version>, intents: Vec<IntentId> },
     /// To the leader, for `Writes` and the `Readable` versions. It needs `ClusterVersion::V7`.
     WritesAndReadable,
+    /// To any voter that has reached the version, for when the table's newest state `Began`. It needs `ClusterVersion::V8`.
+    Began { version: Version, table: TableId },
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -182,6 +184,7 @@ impl Request {
             | Self::Replication { .. }
             | Self::Inlined(_)
             | Self::Log { .. }
+            | Self::Began { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

@@ -160,6 +160,16 @@ pub enum Change {
     },
     /// The writer has been held for this many milliseconds.
     Waited(u32),
+    /// When the commit is made, in microseconds since 1970. Only a commit that has this keeps the states that it ends.
+    Time(i64),
+    /// Gives a table that the commit has just created the rows that `source` has now, and lets its sequences go on where
+    /// those of `source` are, unless the commit sets them. It must not have changed the rows of either before.
+    Clone {
+        source: TableId,
+        table: TableId,
+    },
+    /// Drops all past states of the table with this origin, and keeps the commit from making another.
+    Purge(TableId),
 }
 
 impl Change {

@@ -104,6 +104,16 @@ impl Inlined {
         Some(Self { rows, deleted, ..*self }).filter(|part| !part.is_empty())
     }
 
+    /// As a clone of its table has it.
+    pub fn copied_to(mut self, clone: TableId, is_replicated: bool) -> Self {
+        if is_replicated {
+            let hashes = self.rows.iter_mut().map(|run| &mut run.hash);
+            let home = KeyHash::new(home_hash(clone));
+            hashes.chain(self.deleted.iter_mut().map(|row| &mut row.hash)).for_each(|hash| *hash = home);
+        }
+        Self { table: clone, ..self }
+    }
+
     /// `later` must be of the same table and write.
     pub fn append(&mut self, later: Self) {
         self.rows.extend(later.rows);

@@ -37,6 +37,7 @@ pub use records::Size;
 pub use resource_groups::{GroupChange, ResourceGroups};
 pub use segment::{IntentId, Segment, SegmentId};
 pub use state::{
+    history::Began,
     inlined::Wanted,
     log::{LogEntry, Logged},
     progress::{Progress, Task},

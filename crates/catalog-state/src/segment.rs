@@ -39,6 +39,7 @@ const NARROW: Option<u64> = Some(u64::MAX);
 
 impl Segment {
     /// Whether it is of a hashed table, and yet holds or names rows of any key. The table's home shard keeps it.
+    /// A clone's stay in the home shard of the table that they were written for.
     pub fn is_narrow(&self) -> bool {
         self.part_of == NARROW
     }
@@ -46,6 +47,11 @@ impl Segment {
     /// Both of its `hashes` must be its table's home hash.
     pub fn into_narrow(self) -> Self {
         Self { part_of: NARROW, ..self }
+    }
+
+    /// As a clone of its table lists it. A replicated clone has another home hash than the file's rows, so there it is narrow.
+    pub fn shared_with(self, clone: TableId, is_replicated: bool) -> Self {
+        Self { table: clone, ..if is_replicated { self.into_narrow() } else { self } }
     }
 
     pub fn is_part(&self) -> bool {

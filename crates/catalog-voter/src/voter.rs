@@ -198,6 +198,11 @@ impl Voter {
                 self.reach(version).await?;
                 Answer::done(&self.machine.read(move |_, rows| objects::statistics(rows, table)).await.ok()?)
             }
+            Request::Began { version, table } => {
+                self.reach(version).await?;
+                let began = move |_: &_, rows: &_| catalog_state::state::history::began(rows, table);
+                Answer::done(&self.machine.read(began).await.ok()?)
+            }
             Request::Progress(version) => {
                 self.reach(version).await?;
                 Answer::done(&self.machine.scan(|inventory, rows| inventory.progress(rows)).await.ok()?)

@@ -52,6 +52,7 @@ pub struct Catalog {
     /// Each `ticket_on_credit` holds one of these.
     credits: Arc<Semaphore>,
     backlog: Arc<Backlog>,
+    pub(crate) keeps_history: Arc<std::sync::atomic::AtomicBool>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -81,6 +82,7 @@ impl Catalog {
             spare_intents: Arc::default(),
             credits: Arc::new(Semaphore::new(credits)),
             backlog: Arc::default(),
+            keeps_history: Arc::default(),
             _closes_with_the_last_handle: Arc::new(guard),
         })
     }
@@ -285,6 +287,7 @@ impl Catalog {
                 let mut page = Vec::new();
                 if snapshot.has_committed_segments(table) {
                     node.reach(version).await?;
+                    let table = snapshot.listed_under(table);
                     let followed = node.follower.mirror.lock().segments(version, manifest, table, after)?;
                     page = match followed {
                         Some(read) => read(),
@@ -355,9 +358,10 @@ impl Catalog {
             && changes
                 .iter()
                 .all(|change| matches!(change, Change::Inline { .. } | Change::Require { .. } | Change::ClaimKeys(_)));
+        let cluster_version = self.node.follower.latest().cluster_version();
+        let changes = self.time_for(&changes, cluster_version).into_iter().chain(changes).collect();
         let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
-        let cluster_version = self.node.follower.latest().cluster_version();
         commands.iter().try_for_each(|command| command.check_allowed_in(cluster_version))?;
         if is_small {
             self.spare_intents.replenish(&self.node);
@@ -454,12 +458,13 @@ impl Catalog {
     /// What has fewer replicas than it should while these nodes are down. A voter reads all listings for it.
     pub async fn replication(&self, down: &[NodeId]) -> Result<Replication> {
         let (before, mut report) = (self.latest(), self.replication_of_all(down).await?);
-        let is_base = |table| [&before, &self.latest()].iter().all(|it| it.freshness(table).is_none());
+        let is_base =
+            |table| [&before, &self.latest()].iter().all(|it| it.freshness(table).is_none() && !it.is_past(table));
         model::interrupt::caught(|| report.tables.retain(|&table, shortfall| shortfall.lost == 0 || is_base(table)))?;
         Ok(report)
     }
 
-    /// It also lists the derived tables that have lost a file.
+    /// It also lists the derived tables and the past states that have lost a file.
     pub async fn replication_of_all(&self, down: &[NodeId]) -> Result<Replication> {
         self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }

@@ -16,6 +16,7 @@ mod commits;
 mod config;
 mod counters;
 mod founding;
+mod history;
 mod holdings;
 mod host;
 mod request_limiter;
@@ -42,5 +43,6 @@ pub use catalog_state::{
 };
 pub use catalog_state::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness, GroupChange};
 pub use config::{Config, Start};
+pub use history::now_micros;
 pub use holdings::{Intent, Pin};
 pub use ticket::Ticket;

@@ -8,6 +8,7 @@
 mod attempts;
 mod batch;
 mod canceller;
+mod clones;
 mod copy;
 mod dependents;
 mod failover;

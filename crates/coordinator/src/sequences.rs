@@ -21,6 +21,8 @@ use crate::Coordinator;
 #[derive(Clone, Default)]
 pub struct NewCounters {
     made: BTreeMap<CounterId, (TableId, Arc<Mutex<Counter>>)>,
+    /// What those of its clones began with. Unless it draws from one, the commit gives that its source's newest count.
+    inherited: BTreeMap<CounterId, Counter>,
     /// Those that it has passed from serial columns to named sequences, each with the table under which the catalog still has it.
     pub(crate) released: BTreeMap<CounterId, TableId>,
 }
@@ -39,6 +41,23 @@ impl NewCounters {
 
     pub fn changes(&self) -> impl Iterator<Item = Change> {
         self.made.iter().map(|(&id, (origin, counter))| Change::of_counter(*origin, id, *counter.lock()))
+    }
+
+    pub fn inherit(&mut self, counter: CounterId, count: Counter) {
+        self.made.get(&counter).into_iter().for_each(|(_, own)| *own.lock() = count);
+        self.inherited.insert(counter, count);
+    }
+
+    fn is_as_inherited(&self, counter: &CounterId) -> bool {
+        self.inherited.get(counter).zip(self.made.get(counter)).is_some_and(|(first, (_, now))| *first == *now.lock())
+    }
+
+    pub fn has_drawn_for_clone(&self) -> bool {
+        !self.inherited.keys().all(|counter| self.is_as_inherited(counter))
+    }
+
+    pub fn changes_to_commit(&self) -> impl Iterator<Item = Change> {
+        self.made.keys().zip(self.changes()).filter(|(id, _)| !self.is_as_inherited(id)).map(|(_, change)| change)
     }
 
     pub fn drawer(&self, node: &Arc<Coordinator>, table: &Arc<Table>, draws: Vec<Draw>) -> Drawer {

@@ -140,6 +140,8 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             let tag = if is_dropped { "DROP BOOKMARK" } else { "CREATE BOOKMARK" };
             change_all(vec![Change::Bookmark { name, old, new }], tag)
         }
+        Statement::Clone(cloning) => Box::pin(crate::clones::create(run, transaction, *cloning)).await,
+        Statement::Purge(origins) => Ok(crate::clones::purge(run, transaction, origins)),
         Statement::AlterTable(None) => Ok(Outcome::done("ALTER TABLE")),
         Statement::AlterTable(Some(alteration)) => {
             let tag = alteration.tag;

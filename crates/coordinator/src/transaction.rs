@@ -491,6 +491,9 @@ impl Transaction {
         let premises =
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
+        if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
+            changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));
+        }
         let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
         let deleting = self.writes.iter().filter(|(_, it)| it.deleted_rows() > 0 && version >= ClusterVersion::V4);
         deleting.for_each(|(table, _)| self.claims.queue_for(table.id));
@@ -499,7 +502,8 @@ impl Transaction {
         let checker = || Ok(view.map(|view| keys::checker(scope, view, (self.claims, reliances), &self.writes)));
         let checker = interrupt::watched(canceller.watch(*deadline), checker)?;
         let own = || Ok(crate::renamed_views::with_last_grants(pin.snapshot(), self.changes));
-        changes.extend(interrupt::watched(canceller.watch(*deadline), own)?.into_iter().chain(self.counters.changes()));
+        changes.extend(interrupt::watched(canceller.watch(*deadline), own)?);
+        changes.extend(self.counters.changes_to_commit());
         let stop = || canceller.stopped(*deadline);
         let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, checker, stop);
         let committed = unless_starved(scope, Deadline::current().within(commit)).await;

@@ -49,7 +49,7 @@ impl View {
         let matters = |change: &&Change| match change {
             Change::AddSegments(segments) => segments.iter().any(|segment| tables.contains(&segment.table)),
             Change::Location(_) => true,
-            Change::ResourceGroup(_) => false,
+            Change::ResourceGroup(_) | Change::Purge(_) => false,
             Change::Inline { inlined, .. } => tables.contains(&inlined.table),
             Change::User(_) | Change::Expect(_) | Change::ExpectView(_) | Change::ExpectToDrop(_) => false,
             Change::CommentOnSchema { .. } | Change::FollowRename(_) => false,

@@ -13,6 +13,7 @@ const MOST_RESERVE_BYTES: u64 = 1 << 30;
 #[derive(Clone, Copy, Debug)]
 pub struct DiskSpace {
     pub free_bytes: u64,
+    pub total_bytes: u64,
     reserve_bytes: u64,
 }
 
@@ -20,8 +21,14 @@ impl DiskSpace {
     pub fn of(dir: &Path) -> io::Result<Self> {
         let disk = nix::sys::statvfs::statvfs(dir)?;
         let bytes = |blocks: u64| blocks * disk.fragment_size() as u64;
-        let reserve_bytes = (bytes(disk.blocks() as u64) / RESERVE_ONE_IN).min(MOST_RESERVE_BYTES);
-        Ok(Self { free_bytes: bytes(disk.blocks_available() as u64), reserve_bytes })
+        let total_bytes = bytes(disk.blocks() as u64);
+        let reserve_bytes = (total_bytes / RESERVE_ONE_IN).min(MOST_RESERVE_BYTES);
+        Ok(Self { free_bytes: bytes(disk.blocks_available() as u64), total_bytes, reserve_bytes })
+    }
+
+    /// What new segments may take.
+    pub fn room_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes)
     }
 
     /// Fails as a full disk does, unless the catalog's reserve would be left.

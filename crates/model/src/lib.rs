@@ -20,6 +20,7 @@ pub mod foreign_keys;
 pub mod form;
 pub mod format;
 pub mod hash;
+pub mod history;
 mod ids;
 mod interleave;
 pub mod interrupt;

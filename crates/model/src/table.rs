@@ -3,7 +3,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Properties, TableId, Type,
+    CounterId, Properties, TableId, Type,
     stored::{StoredTable, StoredView},
 };
 
@@ -231,6 +231,20 @@ impl Table {
     pub fn uses(&self) -> impl Iterator<Item = (usize, TableId)> {
         let types = self.visible().filter_map(|(at, column)| Some((at, column.enum_origin()?)));
         types.chain(self.properties.drawn_from.iter().map(|(&at, sequence)| (at, sequence.origin)))
+    }
+
+    /// Whether any segment gives the same rows under both definitions.
+    pub fn reads_segments_as(&self, other: &Self) -> bool {
+        let (ours, theirs) = (&self.properties, &other.properties);
+        self.columns.iter().map(|it| it.ty).eq(other.columns.iter().map(|it| it.ty))
+            && self.distribution == other.distribution
+            && (&ours.hidden, &ours.missing_values) == (&theirs.hidden, &theirs.missing_values)
+    }
+
+    /// The counters of its sequences, each with that of the same column of `other`.
+    pub fn counters_beside<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (CounterId, CounterId)> + 'a {
+        let sequences = self.properties.sequences.iter();
+        sequences.filter_map(|(at, own)| own.counter.zip(other.properties.sequences.get(at)?.counter))
     }
 
     /// Whether each column of `earlier` is still there with its type, whatever it is called.

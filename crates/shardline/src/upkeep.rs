@@ -27,6 +27,9 @@ pub struct Upkeep {
     /// A commit of up to this much writes no file. 0 always writes files [default: 256KiB]
     #[arg(long, value_name = "SIZE", value_parser = inline_limit)]
     inline_limit: Option<Size>,
+    /// How long dropped tables and the earlier states of others are kept while there is room. 0 keeps none [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    history: Option<u64>,
 }
 
 /// An entry of Raft's log that is slow to arrive costs the leader its office.
@@ -46,6 +49,7 @@ impl Upkeep {
             spill: self.spill.or(other.spill),
             grace: self.grace.or(other.grace),
             inline_limit: self.inline_limit.or(other.inline_limit),
+            history: self.history.or(other.history),
         }
     }
 
@@ -57,6 +61,7 @@ impl Upkeep {
             self.spill.map(|size| format!("--spill={size}")),
             self.grace.map(|seconds| format!("--grace={seconds}")),
             self.inline_limit.map(|size| format!("--inline-limit={size}")),
+            self.history.map(|seconds| format!("--history={seconds}")),
         ];
         arguments.into_iter().flatten()
     }
@@ -74,6 +79,7 @@ impl Upkeep {
             scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
             inline_bytes: self.inline_limit.map_or(256 << 10, |size| size.0),
             narrow_rows: None,
+            history: Duration::from_secs(self.history.unwrap_or(86_400)),
         }
     }
 }

@@ -3,7 +3,11 @@
 //!
 //! Every holder cuts its own file. They all get the same bytes, so no row crosses the network.
 
-use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
+    sync::Arc,
+};
 
 use catalog::{Change, IntentId, Segment, SegmentId, Step};
 use futures::{FutureExt, TryStreamExt, future::join_all};
@@ -32,6 +36,9 @@ const BUFFER_BYTES: usize = 8 << 20;
 /// every piece takes memory, and more of them would leave room for few rows in each row group.
 const PASS_PIECES: usize = 32;
 const PASS_COLUMNS: usize = 2048;
+
+/// A commit ends with the file that takes it to so many replaced listings. The next round does the rest.
+const LISTINGS_AT_ONCE: usize = 512;
 
 /// What each holder is asked to do.
 #[derive(Clone, Serialize, Deserialize)]
@@ -97,11 +104,21 @@ impl Shards {
             return wait();
         }
         let (intent, read) = (self.0.catalog.begin_write().await?, pin.snapshot().version());
-        let (mut writes, mut removals) = (Vec::new(), Vec::new());
+        let (mut writes, mut removals, mut done) = (Vec::new(), Vec::new(), BTreeSet::new());
         for segment in segments {
             let Some(table) = pin.snapshot().table_by_id(segment.table) else { continue };
+            // Clones go on sharing the pieces, so a listing may have been replaced since it was read.
+            let mut listings = self.0.catalog.listings_of(&segment);
+            listings.retain(|listing| !done.contains(&(listing.table, listing.id)));
+            let Some(own) = listings.iter().find(|listing| listing.table == table.id).cloned() else { continue };
+            listings.retain(|listing| listing.holders.iter().all(|holder| own.holders.contains(holder)));
+            let tables = listings.iter().filter_map(|listing| pin.snapshot().table_by_id(listing.table));
+            let sharers = Vec::from_iter(tables.filter(|other| other.reads_segments_as(&table)));
             self.0.throttle.pass(segment.bytes, pace).await;
-            removals.push(Change::RemoveSegments { table: table.id, shard: segment.shard, ids: vec![segment.id] });
+            for sharer in &sharers {
+                done.insert((sharer.id, segment.id));
+                removals.push(Change::RemoveSegments { table: sharer.id, shard: segment.shard, ids: vec![segment.id] });
+            }
             let (holders, mut segments) = (segment.holders.clone(), Vec::new());
             let is_safe = |piece: &Segment| holders.iter().all(|holder| piece.holders.contains(holder));
             for piece in self.cut(&table, segment, cuts, intent.id()).await? {
@@ -114,7 +131,13 @@ impl Shards {
             if !segments.iter().all(is_safe) {
                 return wait();
             }
-            writes.push((table, Written { segments, ..Written::default() }));
+            for sharer in sharers {
+                let segments = segments.iter().map(|piece| piece.clone().shared_with(sharer.id, false)).collect();
+                writes.push((sharer, Written { segments, ..Written::default() }));
+            }
+            if removals.len() >= LISTINGS_AT_ONCE {
+                break;
+            }
         }
         gate::pass("replace").await;
         self.commit(&intent, read, writes, removals).await.map(drop)

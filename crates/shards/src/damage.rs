@@ -73,7 +73,7 @@ impl Shards {
         let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
         let (replica, shard) =
             (*segment.holders.iter().find(is_ours)?, self.0.catalog.latest().shard_at(segment.hashes.0).id);
-        Some(Step::Lose { shard, replica, segments: vec![(segment.table, segment.id)] })
+        Some(Step::Lose { shard, replica, segments: self.sharers_of(segment) })
     }
 
     /// Does `check` in the background until it succeeds. What put the other holders out of reach may hide the catalog too.

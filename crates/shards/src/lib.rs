@@ -24,6 +24,7 @@ mod duty;
 mod encoders;
 mod errand;
 mod gate;
+mod history;
 mod inlined;
 #[cfg(test)]
 #[allow(dead_code)]

@@ -228,6 +228,8 @@ impl Shards {
     ) -> Result<Batches> {
         // The file of a part also names rows of other shards.
         let hashes = listed.iter().map(|(_, vector)| vector.key_hashes()).fold(NO_HASHES, widen);
+        // Those of a replicated clone may have the home hash of its source.
+        let hashes = if table.distribution == Distribution::Replicated { (0, u64::MAX) } else { hashes };
         let ((files, repair), columns) = (self.files(listed, 0), stored_columns(table, SegmentKind::Deletions));
         let files = files.into_iter().map(SegmentFile::as_stored).collect();
         let request = request_for(&columns)?;

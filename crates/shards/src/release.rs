@@ -146,7 +146,7 @@ impl Shards {
         let must_be_read = |segment: &Segment| {
             let may_have = |leaving| segment.holders.contains(leaving) || release.silent.contains(leaving);
             let is_short = segment.copies_on(&release.staying) < REPLICAS;
-            segment.holders.contains(&replica) && (is_short || spare.iter().any(may_have))
+            segment.holders.contains(&replica) && (is_short || spare.iter().any(may_have)) && !self.is_repeated(segment)
         };
         for segment in catalog.kept_segments(release.shard).filter(must_be_read) {
             self.0.throttle.pass(segment.bytes, release.pace).await;

@@ -65,7 +65,7 @@ impl Shards {
                 if failure == Some(SqlState::DISK_FULL) {
                     lacks_room_for = lacks_room_for.max(Some(segment.bytes));
                 }
-                outcome = fetched.map(|()| segments.push((segment.table, segment.id))).and(outcome);
+                outcome = fetched.map(|()| segments.extend(self.sharers_of(&segment))).and(outcome);
             }
             if !segments.is_empty() {
                 gate::pass("hold").await;

@@ -69,7 +69,7 @@ impl Shards {
             for (is_replicated, segment) in ours {
                 let (table, id) = (segment.table.0.into(), segment.id);
                 let position = [start, is_replicated.into(), table, id.intent.0, id.writer.0.into(), id.number];
-                if position > *after {
+                if position > *after && !self.is_repeated(&segment) {
                     self.check(FileId::in_replica(&segment, replica), &segment).await?;
                     *after = position;
                     self.write_bookmark(Bookmark::After(position)).await;

@@ -295,6 +295,7 @@ async fn a_move_drops_no_replica_on_the_word_of_a_node_that_has_yet_to_look_for_
         scrub_every: never,
         inline_bytes: 0,
         narrow_rows: None,
+        history: Duration::ZERO,
     };
     for at in [0, 1, 3] {
         cluster.nodes[at].start_keeping(policy, &runtime).await;

@@ -47,6 +47,8 @@ pub struct Policy {
     pub inline_bytes: usize,
     /// A table of up to this many rows is narrow. Without it, the limit follows from the cluster's size.
     pub narrow_rows: Option<u64>,
+    /// How long the past states of tables stay. The leader's value counts, but a node that has zero makes none.
+    pub history: Duration,
 }
 
 pub(crate) fn start(node: &Arc<StorageNode>) {
@@ -99,6 +101,9 @@ impl Shards {
     ///
     /// What reads or writes whole files runs on `background`.
     pub async fn start_keeping(&self, policy: Policy, background: &Handle) {
+        if !policy.history.is_zero() {
+            self.0.catalog.keep_history();
+        }
         self.check_names().await;
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
         self.report_lag().await;
@@ -125,6 +130,7 @@ impl Shards {
             never = self.repair_replicas(pace) => never,
             never = self.split_shards(pace) => never,
             never = self.compact_shards(pace) => never,
+            never = self.trim_history(policy.history) => never,
             never = self.scrub(policy.scrub_every, pace) => never,
             never = self.keep_mending_replaced(NAMES_EVERY, pace) => never,
         }

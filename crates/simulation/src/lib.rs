@@ -39,6 +39,7 @@ mod moved_votes;
 mod network;
 mod old_snapshots;
 mod overload;
+mod past_states;
 mod process;
 mod restarts;
 mod restores;

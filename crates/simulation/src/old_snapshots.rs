@@ -54,7 +54,7 @@ fn an_open_transaction_reads_replicas_that_were_made_after_a_split() {
 #[test]
 fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
     Runner::new(0..1).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 3);
+        let mut cluster = Cluster::found_without_history(seed, root, 3);
         cluster.execute(1, "CREATE TABLE seen (n int)").unwrap();
         cluster.holds_commits.send_replace(true);
         cluster.submit(1, "BEGIN; SELECT * FROM seen; COMMIT");
@@ -73,7 +73,7 @@ fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
 #[test]
 fn each_open_transaction_reads_its_rows_after_the_files_between_them_have_gone() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 3);
+        let mut cluster = Cluster::found_without_history(seed, root, 3);
         cluster.execute(1, "CREATE TABLE t (n int)").unwrap();
         let (go_on, outcomes) = (tokio::sync::watch::Sender::new(false), Arc::new(std::sync::Mutex::new(Vec::new())));
         let mut files_each = 0;

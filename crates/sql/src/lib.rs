@@ -35,7 +35,7 @@ pub use script::{
     index_definition, quote, quote_full_name, schema_definition, table_definition, view_definition,
 };
 pub use statement::{
-    Alteration, Bound, CopyFormat, CopyOptions, Declaration, Dependents, Draw, ForceQuote, Isolation, KeyUse,
+    Alteration, Bound, Cloning, CopyFormat, CopyOptions, Declaration, Dependents, Draw, ForceQuote, Isolation, KeyUse,
     LocationCommand, Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes,
     Write,
 };

@@ -130,6 +130,21 @@ pub trait Schema {
         None
     }
 
+    /// The oldest first.
+    fn past_states(&self) -> Vec<model::history::PastState> {
+        Vec::new()
+    }
+
+    /// The hidden table that has the rows of this past state, and the definition that they had.
+    fn past_tables(&self, _state: TableId) -> Option<(Arc<Table>, Arc<Table>)> {
+        None
+    }
+
+    /// The time since which the table has been as the statement sees it, if that is known.
+    fn unchanged_since(&self, _table: &Table) -> Result<Option<i64>> {
+        Ok(None)
+    }
+
     /// As `drawn`, with all draws since the snapshot too.
     fn drawn_by_now(&self, counter: CounterId) -> model::Counter {
         self.drawn(counter)

@@ -133,6 +133,21 @@ pub enum Statement {
         path: String,
         options: FileOptions,
     },
+    Clone(Box<Cloning>),
+    /// Erases the past states of the tables with these origins.
+    Purge(Vec<TableId>),
+}
+
+/// CLONE, or UNDROP.
+#[derive(Clone, Debug)]
+pub struct Cloning {
+    pub tag: &'static str,
+    /// It may be the hidden table of a past state.
+    pub source: Arc<Table>,
+    /// It has no id yet. One that is brought back has its old origin.
+    pub table: Table,
+    /// The clone is of a time, and so not of whatever rows the source has at the commit.
+    pub must_not_change: bool,
 }
 
 /// In `users`, None is everybody.

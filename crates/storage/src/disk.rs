@@ -182,7 +182,11 @@ impl Disk {
     }
 
     pub(crate) fn check_space(&self, bytes: u64) -> io::Result<()> {
-        file_call(|| DiskSpace::of(&self.dir))?.check_for_segment(bytes)
+        self.space()?.check_for_segment(bytes)
+    }
+
+    pub fn space(&self) -> io::Result<DiskSpace> {
+        file_call(|| DiskSpace::of(&self.dir))
     }
 
     /// For a small file that is no segment.

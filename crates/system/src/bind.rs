@@ -67,6 +67,11 @@ pub async fn bind(
             names.counts = Some(Box::pin(scope.node.catalog.pin()).await?);
             continue;
         }
+        if let Some(table) = names.undated.get_mut().take() {
+            let since = Box::pin(scope.node.catalog.unchanged_since(table, view.snapshot.version())).await?;
+            names.unchanged_since.insert(table, since);
+            continue;
+        }
         let Some(request) = names.unlisted.get_mut().take() else { break bound? };
         // This may take seconds, for which other statements can have the ticket.
         *ticket = None;
@@ -146,6 +151,9 @@ struct Visible<'a> {
     /// Whether the binder has asked how far a sequence has counted, and the snapshot that was then taken for that.
     reads_a_count: Mutex<bool>,
     counts: Option<catalog::Pin>,
+    /// What the voters have said of the tables that are read at a time, and the one that they must still be asked about.
+    unchanged_since: std::collections::BTreeMap<TableId, Option<i64>>,
+    undated: Mutex<Option<TableId>>,
 }
 
 impl<'a> Visible<'a> {
@@ -160,6 +168,8 @@ impl<'a> Visible<'a> {
             unlisted: Mutex::default(),
             reads_a_count: Mutex::default(),
             counts: None,
+            unchanged_since: Default::default(),
+            undated: Mutex::default(),
         }
     }
 }
@@ -220,6 +230,29 @@ impl Schema for Visible<'_> {
 
     fn bookmark(&self, name: &str) -> Option<model::Version> {
         self.facts.view.snapshot.bookmark(name)
+    }
+
+    fn past_states(&self) -> Vec<model::history::PastState> {
+        self.facts.view.snapshot.past_states()
+    }
+
+    fn past_tables(&self, state: TableId) -> Option<(Arc<Table>, Arc<Table>)> {
+        self.facts.view.snapshot.table_by_id(state).zip(self.facts.view.snapshot.past_definition(state))
+    }
+
+    fn unchanged_since(&self, table: &Table) -> Result<Option<i64>> {
+        let snapshot = &self.facts.view.snapshot;
+        let is_altered = |committed: &Arc<Snapshot>| committed.table_by_id(table.id).as_deref() != Some(table);
+        if snapshot.cluster_version() < model::ClusterVersion::V8
+            || snapshot.has_written(table.id)
+            || self.authority.pinned.as_ref().is_some_and(is_altered)
+        {
+            return Ok(None);
+        }
+        self.unchanged_since.get(&table.id).copied().ok_or_else(|| {
+            self.undated.lock().get_or_insert(table.id);
+            Error::internal("the voters have not been asked about the table yet")
+        })
     }
 
     fn is_being_restored(&self) -> bool {

@@ -32,6 +32,8 @@ struct File {
 #[derive(Serialize, Deserialize)]
 struct IndexedFile {
     file: File,
+    manifest: ManifestId,
+    table: TableId,
     added: Version,
     /// A commit is compared with all deletions since its snapshot, also those that no snapshot sees any more.
     is_vector: bool,
@@ -40,12 +42,15 @@ struct IndexedFile {
 /// Adds or replaces a listing.
 pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
     let Segment { table, id, shard, ref holders, .. } = listing.segment;
-    if let Some(old) = rows.read::<IndexedFile>(&file_key(id, manifest))? {
+    if let Some(old) = rows.read::<IndexedFile>(&file_key(id, manifest, table))? {
         rows.erase(&unheld_key(old.file.shard, table, id))?;
     }
     let is_vector = listing.segment.kind == SegmentKind::Deletions;
     let file = File { shard, removed: listing.removed };
-    rows.write(&file_key(id, manifest), &IndexedFile { file, added: listing.added, is_vector })?;
+    rows.write(
+        &file_key(id, manifest, table),
+        &IndexedFile { file, manifest, table, added: listing.added, is_vector },
+    )?;
     match listing.removed {
         Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
         None if holders.iter().any(|holder| holder.node == me) => {}
@@ -58,11 +63,12 @@ pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing)
 pub fn unindex(rows: &mut Rows, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
     let Segment { table, id, shard, .. } = listing.segment;
     rows.erase(&unheld_key(shard, table, id))?;
-    rows.erase(&file_key(id, manifest))
+    rows.erase(&file_key(id, manifest, table))
 }
 
-fn file_key(id: SegmentId, manifest: ManifestId) -> Vec<u8> {
-    Space::File.key(id.numbers().into_iter().chain([manifest.number()]))
+/// Clones list one file under several tables, and each listing keeps it.
+fn file_key(id: SegmentId, manifest: ManifestId, table: TableId) -> Vec<u8> {
+    Space::File.key(id.numbers().into_iter().chain([manifest.number(), table.0.into()]))
 }
 
 fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
@@ -94,6 +100,19 @@ impl Mirror {
         let find = |rows: &FrozenRows, (manifest, table, id)| manifests::find(rows, manifest, table, id);
         let listings = in_batches(self.store.clone(), Space::Unheld.key([shard.0.into()]), find).flatten();
         listings.filter(move |listing| listing.added <= version).map(|listing| listing.segment)
+    }
+
+    /// Gives the way to read those of `present` that name this file, which needs no lock. They are in the order of their tables.
+    pub fn listings_of(&self, id: SegmentId, shard: ShardId) -> impl FnOnce() -> Vec<Segment> + use<> {
+        let (store, version) = (self.store.clone(), self.version());
+        move || {
+            let find = |rows: &FrozenRows, it: IndexedFile| match it.file.shard == shard && it.file.removed.is_none() {
+                true => manifests::find(rows, it.manifest, it.table, id),
+                false => Ok(None),
+            };
+            let listings = in_batches(store, Space::File.key(id.numbers()), find).flatten();
+            listings.filter(|listing| listing.added <= version).map(|listing| listing.segment).collect()
+        }
     }
 
     /// The segments that only older snapshots read, each with this node's replica that should have its file.

@@ -151,6 +151,7 @@ impl Mirror {
             arriving.former_replicas.extend(own.map(|(shard, replica)| ((shard, replica.generation), ended.until)));
         }
         let new_store = arriving.new_store.clone();
+        self.recent.note_clones(&update.objects);
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));

@@ -4,7 +4,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use catalog_state::{Inlined, Page, inlined::home_hash, state::inlined::Wanted};
+use catalog_state::{
+    Inlined, Page,
+    inlined::home_hash,
+    state::{
+        inlined::Wanted,
+        objects::{Object, ObjectEntry, ObjectKey},
+    },
+};
 use model::{TableId, Version};
 
 #[derive(Default)]
@@ -18,9 +25,23 @@ pub struct Recent {
     forgotten: Version,
     /// The ranges of key hashes that the feed brings, each with the version after which it has done so.
     ranges: BTreeMap<(u64, u64), Version>,
+    /// The versions that made clones. Those have commits of earlier versions, which the feed has not brought.
+    clones: BTreeMap<TableId, Version>,
 }
 
 impl Recent {
+    /// It must see all objects of each update. A clone begins as a truncated table does, and noting those too does no harm.
+    pub fn note_clones(&mut self, objects: &[ObjectEntry]) {
+        for entry in objects {
+            if let (ObjectKey::Size(table), version, Some(Object::Size(size))) = entry
+                && size.truncated == *version
+            {
+                let noted = self.clones.entry(*table).or_default();
+                *noted = (*version).max(*noted);
+            }
+        }
+    }
+
     /// Takes what an update from `since` to `version` brought for these ranges, or None if it left the commits out.
     pub fn extend(
         &mut self,
@@ -46,6 +67,7 @@ impl Recent {
 
     pub fn forget_through(&mut self, version: Version) {
         self.forgotten = self.forgotten.max(version);
+        self.clones.retain(|_, made| *made > version);
         while let Some(key) = self.order.pop_front_if(|(_, oldest)| *oldest <= version) {
             self.bytes -= self.commits.remove(&key).map_or(0, |inlined| inlined.memory_bytes());
         }
@@ -55,7 +77,7 @@ impl Recent {
     pub fn complete_after(&self, table: TableId, hashes: (u64, u64)) -> Option<Version> {
         let is_replicated = hashes == (home_hash(table), home_hash(table));
         let followed_after = if is_replicated { Version(0) } else { *self.ranges.get(&hashes)? };
-        Some(followed_after.max(self.forgotten))
+        Some(followed_after.max(self.forgotten).max(self.clones.get(&table).copied().unwrap_or_default()))
     }
 
     /// It must be complete after `wanted.after`.

@@ -1,4 +1,5 @@
 mod derived;
+mod history;
 mod last_seen;
 mod later_replicas;
 mod mentions;
@@ -62,6 +63,8 @@ pub struct Snapshot {
 pub struct Uncommitted {
     /// None of the committed segments count any more.
     is_cleared: bool,
+    /// It is a clone, and has the committed rows of this table.
+    source: Option<TableId>,
     removed: BTreeSet<SegmentId>,
     added: BTreeMap<ManifestId, Vec<Segment>>,
     inlined: Vec<Arc<Inlined>>,
@@ -248,10 +251,10 @@ impl Snapshot {
             .filter(|table| self.shows(&table.full_name()))
     }
 
-    /// The tables that have segments. It reads no definitions.
+    /// The tables that have segments, but for past states, which stay as they are. It reads no definitions.
     pub fn loaded_tables(&self) -> impl Iterator<Item = TableId> {
         self.all(Kind::Size).filter_map(|found| match found {
-            (ObjectKey::Size(table), Object::Size(size)) if size.segments > 0 => Some(table),
+            (ObjectKey::Size(table), Object::Size(size)) if size.segments > 0 && !self.is_past(table) => Some(table),
             _ => None,
         })
     }

@@ -10,7 +10,7 @@ use catalog_state::{
     },
 };
 use itertools::Itertools;
-use model::{FullName, Result, SegmentKind, Table, TableId};
+use model::{Distribution, FullName, Result, SegmentKind, Table, TableId};
 
 use super::{Snapshot, Uncommitted};
 
@@ -64,7 +64,19 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
-            Change::HoldWriters { .. } | Change::Waited(_) => {}
+            Change::HoldWriters { .. } | Change::Waited(_) | Change::Time(_) => {}
+            Change::Clone { source, table } => {
+                self.overlay.put(ObjectKey::Size(*table), Object::Size(self.size_of_segments(*source)));
+                if let Some(unflushed) = self.unflushed(*source) {
+                    self.overlay.put(ObjectKey::Unflushed(*table), Object::Unflushed(unflushed));
+                }
+                self.uncommitted.entry(*table).or_default().source = Some(*source);
+            }
+            Change::Purge(origin) => {
+                for state in self.past_states().into_iter().filter(|state| state.origin == *origin) {
+                    self.overlay.remove(ObjectKey::Past(state.id));
+                }
+            }
             Change::Require { .. } | Change::ClaimKeys(_) | Change::Partitions { .. } | Change::TakeTurn { .. } => {}
             Change::AlterTable(table) => {
                 let old = self.table_by_id(table.id).ok_or_else(table_dropped)?;
@@ -180,8 +192,8 @@ impl Snapshot {
 
     /// False if it is plain without looking at a manifest that no committed segment of the table counts.
     pub fn has_committed_segments(&self, table: TableId) -> bool {
-        self.made(&ObjectKey::Size(table)).is_some()
-            && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared)
+        self.made(&ObjectKey::Size(self.listed_under(table))).is_some()
+            && !self.uncommitted.get(&table).is_some_and(|changed| changed.is_cleared && changed.source.is_none())
     }
 
     /// Whether its transaction has added or removed any segment of the table.
@@ -199,9 +211,13 @@ impl Snapshot {
         page: &mut Vec<Segment>,
         page_segments: usize,
     ) -> Option<SegmentId> {
-        let Some(Uncommitted { removed, added, .. }) = self.uncommitted.get(&table) else {
+        let Some(Uncommitted { removed, added, source, .. }) = self.uncommitted.get(&table) else {
             return page.get(page_segments - 1).map(|last| last.id);
         };
+        if source.is_some() && !page.is_empty() {
+            let is_replicated = self.table_by_id(table).is_some_and(|it| it.distribution == Distribution::Replicated);
+            *page = page.drain(..).map(|segment| segment.shared_with(table, is_replicated)).collect();
+        }
         let added = added.get(&manifest).into_iter().flatten().filter(|segment| Some(segment.id) > after);
         page.extend(added.k_smallest_by_key(page_segments, |segment| segment.id).cloned());
         page.sort_unstable_by_key(|segment| segment.id);

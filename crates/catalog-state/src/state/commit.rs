@@ -9,7 +9,7 @@ use model::{
 };
 
 use super::{
-    Changes, Fault, counters, definitions, derived,
+    Changes, Fault, clones, counters, definitions, derived,
     draft::Draft,
     feed::too_old,
     inlined,
@@ -46,6 +46,11 @@ pub(super) struct Commit<'a> {
     /// As `Change::HoldWriters` and `Change::Waited` say.
     pub hold: Option<(TableId, u32)>,
     pub waited_millis: u32,
+    /// As `Change::Time` and `Change::Purge` say.
+    pub time: Option<i64>,
+    pub purged: BTreeSet<TableId>,
+    /// What the sequences of its clones begin with, unless it sets them itself.
+    inherited_counts: Vec<(model::CounterId, Change)>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
     cleared: BTreeSet<TableId>,
@@ -87,6 +92,9 @@ impl<'base> Commit<'base> {
             turns: Vec::new(),
             hold: None,
             waited_millis: 0,
+            time: None,
+            purged: BTreeSet::new(),
+            inherited_counts: Vec::new(),
             named,
             cleared,
             dropped_views,
@@ -104,9 +112,10 @@ impl<'base> Commit<'base> {
     }
 
     /// For the pass that writes, which knows from its first change on what the check has found the commit to be.
-    pub fn start_over(self) -> Self {
-        let Self { base, limits, intent, is_upkeep, replaces_part, .. } = self;
-        Self { is_upkeep, replaces_part, has_passed: true, ..Self::new(base, limits, intent) }
+    /// Past states may be published between the two.
+    pub fn start_over(self) -> impl for<'later> FnOnce(&'later Records) -> Commit<'later> + use<> {
+        let Self { limits, intent, is_upkeep, replaces_part, .. } = self;
+        move |base| Commit { is_upkeep, replaces_part, has_passed: true, ..Commit::new(base, limits, intent) }
     }
 
     /// Hands the edits of manifests to `write`, and keeps the rest in the draft.
@@ -125,6 +134,11 @@ impl<'base> Commit<'base> {
         }
         let version = self.version();
         inlined::note_vectors(rows, &mut self.draft, version)?;
+        for (counter, change) in &self.inherited_counts {
+            if !self.draft.objects.has(&ObjectKey::Counter(*counter)) {
+                counters::set(rows, &mut self.draft.objects, change)?;
+            }
+        }
         counters::drop_unused(rows, &mut self.draft.objects)?;
         stages::mark(rows, &mut self.draft, self.stage)
     }
@@ -254,6 +268,14 @@ impl<'base> Commit<'base> {
                 return Err(Error::new(SqlState::NOT_ITS_TURN, "the rewrite has yet to end").into());
             }
             Change::Waited(millis) => self.waited_millis = millis,
+            Change::Time(micros) => self.time = Some(micros),
+            Change::Clone { source, table } => self.clone_table(rows, source, table)?,
+            Change::Purge(origin) => {
+                self.purged.insert(origin);
+                for state in self.objects(rows).past_states()?.into_iter().filter(|state| state.origin == origin) {
+                    self.drop_table(rows, state.id)?;
+                }
+            }
             Change::Partitions { table, events, heeds_writes } => {
                 let at = (self.table(rows, table)?.id, self.version());
                 self.watched.extend(heeds_writes.then_some(table));
@@ -289,6 +311,15 @@ impl<'base> Commit<'base> {
         self.clear(rows, &table)?;
         self.draft.objects.drop_table(&table);
         derived::forget(rows, &mut self.draft.objects, &table)?;
+        Ok(())
+    }
+
+    fn clone_table(&mut self, rows: &Rows, source: TableId, clone: TableId) -> Result<(), Fault> {
+        let (source, clone, version) = (self.table(rows, source)?, self.table(rows, clone)?, self.version());
+        clones::check(rows, &self.draft.objects, &source, &clone)?;
+        clones::share_rows(rows, self.base, &mut self.draft, (&source, clone.id), version)?;
+        clones::share_statistics(rows, &mut self.draft.objects, source.id, clone.id)?;
+        self.inherited_counts.extend(clones::counts(rows, &source, &clone)?);
         Ok(())
     }
 
@@ -343,7 +374,8 @@ impl<'base> Commit<'base> {
             logged.write = logged.write.or((!inlined.rows.is_empty()).then_some(inlined.write));
             logged.deleted.extend(&inlined.deleted);
         });
-        inlined::add(rows, &mut self.draft, version, inlined, self.limits)
+        // A past state that was kept since the check may have taken the room.
+        inlined::add(rows, &mut self.draft, version, inlined, (!self.has_passed).then_some(self.limits))
     }
 
     /// In a table that the writer has emptied, it can have deleted only its own rows.

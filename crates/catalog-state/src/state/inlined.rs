@@ -29,9 +29,22 @@ const READ_PIECES: usize = 8;
 pub struct Edits {
     added: BTreeMap<TableId, Arc<Inlined>>,
     retired: Vec<Retired>,
+    copied: Vec<Copied>,
+}
+
+/// A clone gets its source's unflushed commits under their own versions, which are before its own.
+struct Copied {
+    source: TableId,
+    clone: TableId,
+    unflushed: Unflushed,
+    is_replicated: bool,
 }
 
 impl Edits {
+    pub(super) fn tally(&self, table: TableId) -> Tally {
+        self.added.get(&table).map(|inlined| inlined.tally()).unwrap_or_default()
+    }
+
     /// None if it adds nothing, or retires something.
     pub(super) fn only_added(&self) -> Option<Vec<Arc<Inlined>>> {
         (self.retired.is_empty() && !self.added.is_empty()).then(|| self.added.values().cloned().collect())
@@ -51,19 +64,35 @@ pub(super) fn add(
     draft: &mut Draft,
     version: Version,
     inlined: Arc<Inlined>,
-    limits: &Limits,
+    limits: Option<&Limits>,
 ) -> Result<(), Fault> {
     let (table, tally) = (inlined.table, inlined.tally());
     let earlier = draft.objects.over(rows, NEWEST).unflushed(table)?;
     let earlier = earlier.unwrap_or(Unflushed { after: Version(version.0 - 1), ..Unflushed::default() });
     let unflushed = Unflushed { written: version, tally: earlier.tally + tally, ..earlier };
-    if unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + tally.bytes > limits.inlined_bytes {
+    if let Some(limits) = limits
+        && (unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + tally.bytes > limits.inlined_bytes)
+    {
         return Err(Error::new(SqlState::TOO_MUCH_INLINED, "the catalog has no room for more inlined rows").into());
     }
     if draft.inlined.added.insert(table, inlined).is_some() {
         return Err(Error::internal("a commit inlines rows of one table twice").into());
     }
     draft.objects.put(ObjectKey::Unflushed(table), Object::Unflushed(unflushed));
+    Ok(())
+}
+
+/// For a clone. It may pass the limit of all tables, for the few seconds until its flush.
+pub(super) fn copy(
+    rows: &Rows,
+    draft: &mut Draft,
+    (source, clone): (TableId, TableId),
+    is_replicated: bool,
+) -> io::Result<()> {
+    if let Some(unflushed) = draft.objects.over(rows, NEWEST).unflushed(source)? {
+        draft.objects.put(ObjectKey::Unflushed(clone), Object::Unflushed(unflushed));
+        draft.inlined.copied.push(Copied { source, clone, unflushed, is_replicated });
+    }
     Ok(())
 }
 
@@ -121,6 +150,13 @@ pub(super) fn note_vectors(rows: &Rows, draft: &mut Draft, version: Version) -> 
 pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Result<()> {
     for (index, retired) in (0..).zip(&edits.retired) {
         rows.write(&Space::Retired.key([version.0, index]), retired)?;
+    }
+    for &Copied { source, clone, unflushed, is_replicated } in &edits.copied {
+        let [start, end] = [unflushed.after, unflushed.written].map(|version| key(source, Version(version.0 + 1)));
+        rows.visit_mut(&start, &end, |rows, (version, inlined): (Version, Inlined)| {
+            rows.write(&key(clone, version), &(version, inlined.copied_to(clone, is_replicated)))
+        })?;
+        rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? + unflushed.tally.bytes))?;
     }
     for (&table, inlined) in &edits.added {
         rows.write(&key(table, version), &(version, inlined))?;

@@ -68,12 +68,15 @@ impl State {
         let outcome = match Fault::sort(checked)? {
             Ok(usage) => {
                 self.ledger.usage = usage;
-                let mut commit = check.start_over();
+                let (history, start_over) = (super::history::Plan::of(rows, &check)?, check.start_over());
+                self.keep_states(rows, &history)?;
+                let mut commit = start_over(&self.records);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
                 let write =
                     |rows: &mut Rows, edit| manifests::edit(rows, edit, version).map(|added| *listings += added);
                 Fault::sort(commit.add_all(rows, changes, write))?.map_err(io::Error::other)?;
                 let draft = commit.draft;
+                history.record(rows, version)?;
                 self.publish(rows, draft)?;
                 Ok(self.records.version.0)
             }

@@ -22,6 +22,13 @@ pub enum Edit {
     Remove(ManifestId, Listing),
     /// Removes all of a table's segments in these manifests.
     Clear(Vec<ManifestId>, TableId),
+    /// Lists the segments that `source` has in these manifests for its clone too.
+    Share {
+        manifests: Vec<ManifestId>,
+        source: TableId,
+        clone: TableId,
+        is_replicated: bool,
+    },
     /// Records new holders.
     Rewrite(ManifestId, Listing),
     /// The replica holds none of the shard's segments any more.
@@ -61,9 +68,14 @@ pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
         Edit::Rewrite(manifest, listing) => write(rows, manifest, listing)?,
         Edit::Clear(manifests, table) => {
             for manifest in manifests {
-                let [start, end] =
-                    [0, 1].map(|next| Space::Listing.key([manifest.number(), u64::from(table.0) + next]));
-                rows.visit_mut(&start, &end, |rows, listing| write(rows, manifest, removed(listing)))?;
+                visit_table(rows, manifest, table, |rows, listing| write(rows, manifest, removed(listing)))?;
+            }
+        }
+        Edit::Share { manifests, source, clone, is_replicated } => {
+            for manifest in manifests {
+                visit_table(rows, manifest, source, |rows, listing| {
+                    add(rows, manifest, listing.segment.shared_with(clone, is_replicated))
+                })?;
             }
         }
         Edit::Release(shard, replica) => visit_shard(rows, shard, |rows, manifest, mut listing| {
@@ -86,6 +98,16 @@ pub fn edit(rows: &mut Rows, edit: Edit, version: Version) -> io::Result<u64> {
         })?,
     }
     Ok(added)
+}
+
+fn visit_table(
+    rows: &mut Rows,
+    manifest: ManifestId,
+    table: TableId,
+    visit: impl FnMut(&mut Rows, Listing) -> io::Result<()>,
+) -> io::Result<()> {
+    let [start, end] = [0, 1].map(|next| Space::Listing.key([manifest.number(), u64::from(table.0) + next]));
+    rows.visit_mut(&start, &end, visit)
 }
 
 fn visit_shard(

@@ -3,6 +3,7 @@
 //! Each command checks everything before it changes anything, so a refused command leaves no trace.
 
 pub mod builds;
+mod clones;
 mod commit;
 mod counters;
 mod definitions;
@@ -12,6 +13,7 @@ mod draft;
 pub mod ended;
 mod fault;
 pub mod feed;
+pub mod history;
 pub mod holds;
 pub mod inlined;
 pub mod intents;
@@ -274,6 +276,9 @@ impl State {
         self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined))?;
         for (key, object) in draft.objects.changes() {
             objects::write(rows, (key.clone(), version, object.clone()))?;
+            if let (objects::ObjectKey::Table(dropped), None) = (key, object) {
+                history::forget(rows, *dropped)?;
+            }
         }
         let (records, edits) = draft.into_parts();
         for edit in edits {

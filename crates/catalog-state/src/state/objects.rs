@@ -64,6 +64,9 @@ pub enum ObjectKey {
     ViewId(TableId),
     /// An index: there if the view of this name has the reference.
     Reference(Reference, FullName),
+    /// These two are of a table that holds a past state of another.
+    Past(TableId),
+    PastDefinition(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +93,7 @@ pub enum Object {
     /// In place of a `Count`, after a `setval` that no plain counter stands for.
     Counter(model::Counter),
     Name(FullName),
+    Past(model::history::PastState),
 }
 
 /// From this version on, the key has this object, or none.
@@ -124,6 +128,8 @@ pub enum Kind {
     WithConstants = 57,
     ViewId = 58,
     Reference = 59,
+    Past = 72,
+    PastDefinition = 73,
 }
 
 impl ObjectKey {
@@ -140,6 +146,8 @@ impl ObjectKey {
             Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
             Self::WithConstants(id) => with_id(Kind::WithConstants, id),
+            Self::Past(id) => with_id(Kind::Past, id),
+            Self::PastDefinition(id) => with_id(Kind::PastDefinition, id),
             Self::ViewId(id) => with_id(Kind::ViewId, id),
             Self::Reference(reference, view) => {
                 [reference_prefix(reference), with_names(Kind::View, &[&view.schema, &view.name])].concat()

@@ -175,6 +175,9 @@ fn check_users(rows: &Rows, origins: &[TableId], since: Version) -> Result<(), F
     let is_meant = |origin: &TableId| origins.binary_search(origin).is_ok();
     for found in Overlay::default().over(rows, NEWEST).all(Kind::Table) {
         let Some(now) = found?.1.into_table().filter(|it| it.uses().any(|(_, used)| is_meant(&used))) else { continue };
+        if Overlay::default().over(rows, NEWEST).is_past(now.id)? {
+            continue;
+        }
         let then = Overlay::default().over(rows, since).table_by_origin(now.origin)?;
         let known = Vec::from_iter(then.iter().flat_map(|then| then.uses()));
         if now.uses().any(|used| is_meant(&used.1) && !known.contains(&used)) {

@@ -44,13 +44,18 @@ impl Inventory {
         let mut report = Replication::default();
         let has_its_disk = |replica: &&Replica| self.nodes_with_disks.contains(&replica.node);
         let derived = BTreeMap::from_iter(Overlay::default().over(rows, NEWEST).derived_tables()?);
+        let past = BTreeSet::from_iter(Overlay::default().over(rows, NEWEST).past_states()?.iter().map(|it| it.id));
         for placed in &self.shards {
             let (shard, wanted) = (placed.shard.id, placed.shard.replicas.len().min(REPLICAS));
             for listing in manifests::present(rows, shard)? {
                 let segment = listing?.1.segment;
                 // A derived table is listed only if it has lost a file, and then its shards are sound all the same.
-                let is_derived = derived.contains_key(&segment.table);
-                if is_derived && !segment.holders.iter().any(|holder| has_its_disk(&holder)) {
+                // So is a past state. No drain waits for a node that has the last copy of one, and is down.
+                let is_past = past.contains(&segment.table);
+                let is_derived = is_past || derived.contains_key(&segment.table);
+                let is_gone =
+                    |it: &Replica| is_past && !self.active_nodes.contains(&it.node) && down.contains(&it.node);
+                if is_derived && !segment.holders.iter().any(|holder| has_its_disk(&holder) && !is_gone(holder)) {
                     report.tables.entry(segment.table).or_default().lost += 1;
                     continue;
                 }

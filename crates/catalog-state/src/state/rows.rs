@@ -48,7 +48,7 @@ pub enum Space {
     ObjectChange = 12,
     /// Table.
     Statistics = 13,
-    /// Segment, manifest. Only followers have it.
+    /// Segment, manifest, table. Only followers have it.
     File = 14,
     /// Shard, table, segment: this node is not among the segment's holders. Only followers have it.
     Unheld = 15,
@@ -73,6 +73,8 @@ pub enum Space {
     Hold = 49,
     /// Only voters have it.
     Readable = 56,
+    /// Table: when its state began. Without a table, the time of the last commit. Only voters have it.
+    Began = 72,
 }
 
 impl Space {

@@ -181,7 +181,10 @@ impl Shards {
 
 fn wanted(snapshot: &Snapshot, table: &Table, unflushed: Option<Unflushed>, hashes: (u64, u64)) -> Option<Wanted> {
     let (seen_at, Unflushed { after, written, .. }) = (snapshot.version(), unflushed?);
-    Some(Wanted { seen_at, table: table.id, hashes, after, through: written })
+    let source = snapshot.listed_under(table.id);
+    let hashes =
+        if table.distribution == Distribution::Replicated { [Snapshot::home_hash(source); 2].into() } else { hashes };
+    Some(Wanted { seen_at, table: source, hashes, after, through: written })
 }
 
 /// The lowest and the highest key hash that the table's rows in the shard can have.

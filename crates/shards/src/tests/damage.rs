@@ -99,6 +99,7 @@ async fn sweeps_without_a_rest_delete_no_listed_file_while_shards_are_split_move
                 scrub_every: never,
                 inline_bytes: 0,
                 narrow_rows: None,
+                history: Duration::ZERO,
             },
             &runtime,
         )

@@ -32,6 +32,7 @@ async fn a_file_that_only_an_open_snapshot_reads_is_fetched_again_if_it_is_missi
             scrub_every,
             inline_bytes: 0,
             narrow_rows: None,
+            history: Duration::ZERO,
         };
         cluster.nodes[cluster.position(replica.node)].start_keeping(policy, &runtime).await;
         eventually(async || cluster.is_sound(&segment, replica)).await;

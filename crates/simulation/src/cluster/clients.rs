@@ -91,6 +91,12 @@ impl Cluster {
         list(self.machines[machine - 1].dir.join("shards")).flat_map(list).count()
     }
 
+    pub fn lose_segment_files(&self, machine: usize) {
+        let list = |dir: PathBuf| dir.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+        let files = list(self.machines[machine - 1].dir.join("shards")).flat_map(list);
+        files.for_each(|file| std::fs::remove_file(file).unwrap());
+    }
+
     pub fn execute(&mut self, machine: usize, text: &str) -> Result<Vec<Vec<Value>>> {
         let reply = self.submit(machine, text);
         self.await_reply(&reply)

@@ -43,6 +43,7 @@ const POLICY: Policy = Policy {
     scrub_every: Duration::from_secs(60),
     inline_bytes: 0,
     narrow_rows: None,
+    history: Duration::from_secs(86_400),
 };
 
 /// A supervisor starts a process again this long after it has ended by itself.
@@ -106,7 +107,12 @@ impl Cluster {
         Self::found_inlining(seed, root, machines, 0)
     }
 
-    /// The same, but commits of up to this many bytes write no file.
+    /// The same, but the files of dropped and deleted rows go as soon as no snapshot sees them.
+    pub fn found_without_history(seed: u64, root: &Path, machines: usize) -> Self {
+        Self::found_under(seed, root, machines, Policy { history: Duration::ZERO, ..POLICY }, usize::MAX)
+    }
+
+    /// The same as `found`, but commits of up to this many bytes write no file.
     pub fn found_inlining(seed: u64, root: &Path, machines: usize, inline_bytes: usize) -> Self {
         Self::found_with(seed, root, machines, inline_bytes, usize::MAX)
     }

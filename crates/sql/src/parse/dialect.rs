@@ -18,6 +18,7 @@ use crate::limits::MAX_TRIES_PER_TOKEN;
 pub struct Postgres {
     tries_left: Cell<usize>,
     has_natural_join: bool,
+    has_system_time: bool,
 }
 
 const BASE: PostgreSqlDialect = PostgreSqlDialect {};
@@ -27,7 +28,8 @@ type Parse<T> = Result<T, ParserError>;
 impl Postgres {
     pub fn for_tokens(tokens: &[TokenWithSpan]) -> Self {
         let has_natural_join = tokens.iter().any(|token| is_any(&token.token, &["natural"]));
-        Self { tries_left: Cell::new(tokens.len() * MAX_TRIES_PER_TOKEN), has_natural_join }
+        let has_system_time = tokens.iter().any(|token| is_any(&token.token, &["system_time"]));
+        Self { tries_left: Cell::new(tokens.len() * MAX_TRIES_PER_TOKEN), has_natural_join, has_system_time }
     }
 
     /// Reads a whole chain of AND or of OR. As a balanced tree, ten thousand conditions are only 14 deep.
@@ -125,6 +127,11 @@ impl Dialect for Postgres {
         // It is asked at each join, which recurses without any other call to us.
         model::interrupt::poll();
         self.has_natural_join
+    }
+
+    /// Saying yes would take the aliases `at`, `before` and `changes` from all statements.
+    fn supports_table_versioning(&self) -> bool {
+        self.has_system_time
     }
 
     fn prec_value(&self, precedence: Precedence) -> u8 {

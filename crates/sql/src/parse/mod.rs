@@ -13,6 +13,7 @@ mod enums;
 mod escapes;
 mod files;
 mod grants;
+mod history;
 mod insert;
 mod keys;
 mod materialized;
@@ -43,6 +44,7 @@ pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 pub use enums::TypeCommand;
 pub use grants::Targets;
+pub use history::HistoryCommand;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
 pub use keys::{ForeignKeyDefinition, KeyDefinition, Referencing};
@@ -334,6 +336,7 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+    History(Box<HistoryCommand>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -77,6 +77,8 @@ impl Reader<'_> {
             Ok(syntax)
         } else if let Some(syntax) = self.type_command()? {
             Ok(syntax)
+        } else if let Some(syntax) = self.history_command()? {
+            Ok(syntax)
         } else if let Some(names) = self.attempt(Self::read_lock)? {
             Ok(Syntax::ReadLock(names))
         } else if self.eat("copy") {
@@ -166,6 +168,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::History(_)
             | Syntax::ResourceGroup(_)
             | Syntax::Sequence(_)
             | Syntax::Partition(_)
@@ -230,7 +233,12 @@ impl Reader<'_> {
             "schema" => Syntax::DropSchema { names: self.list(Self::word)?, if_exists, cascade: cascade(self) },
             _ => {
                 let kind = RelationKind::ALL.into_iter().find(|it| it.name() == kind).expect("no other is left");
-                Syntax::Drop { kind, names: self.list(Self::name)?, if_exists, cascade: cascade(self) }
+                let purges = |reader: &mut Self| kind == RelationKind::Table && reader.eat("purge");
+                let (names, purges_first, cascade) = (self.list(Self::name)?, purges(self), cascade(self));
+                match purges_first || purges(self) {
+                    true => super::HistoryCommand::DropAndPurge { names, if_exists, cascade }.into(),
+                    false => Syntax::Drop { kind, names, if_exists, cascade },
+                }
             }
         })
     }

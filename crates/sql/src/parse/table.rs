@@ -80,6 +80,9 @@ impl Reader<'_> {
         let mut lifetime = Lifetime { is_temporary, ..Lifetime::default() };
         let if_not_exists = self.eat("if not exists");
         let name = self.name()?;
+        if self.eat("clone") {
+            return self.clone_of(name, if_not_exists, lifetime);
+        }
         let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
             (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
             (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {

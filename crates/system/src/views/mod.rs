@@ -6,6 +6,7 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod past_states;
 mod resource_groups;
 mod roles;
 mod wanted;
@@ -36,6 +37,7 @@ impl Facts<'_> {
             "queries" => Some(self.queries()),
             "history" => Some(self.history()),
             "advice" => Some(self.advice()),
+            "past_states" => Some(self.past_states()),
             _ => None,
         }
     }

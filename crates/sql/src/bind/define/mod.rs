@@ -14,6 +14,7 @@ mod enums;
 mod foreign_keys;
 mod formulas;
 mod grants;
+mod history;
 mod keys;
 mod materialized;
 mod missing_partitions;
@@ -82,6 +83,7 @@ impl<'b, 'a> DefinitionBinder<'b, 'a> {
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
             Syntax::Policy(table, command) => self.policy_command(table, command),
+            Syntax::History(command) => self.history_command(command),
             Syntax::Analyze(names) => {
                 let find = |resolver: &Resolver<'a>, name: &Name| {
                     resolver.partition_named(name).map_or_else(|| resolver.stored_relation(name), |it| Ok(it.parent))

@@ -115,6 +115,8 @@ impl DefinitionBinder<'_, '_> {
             | Statement::Derived(_)
             | Statement::CancelQuery(_)
             | Statement::Bookmark { .. }
+            | Statement::Clone(_)
+            | Statement::Purge(_)
             | Statement::Session(_)
             | Statement::Steps { .. }
             | Statement::User(_)

@@ -62,9 +62,13 @@ impl QueryBinder<'_> {
                     (sample.is_some() && args.is_some(), "TABLESAMPLE of a function"),
                     (*with_ordinality && args.is_none(), "WITH ORDINALITY of a table"),
                     (!with_hints.is_empty() || !index_hints.is_empty(), "a hint on a table"),
-                    (version.is_some() || !partitions.is_empty() || json_path.is_some(), "reading part of a table"),
+                    (version.is_some() && args.is_some(), "FOR SYSTEM_TIME of a function"),
+                    (!partitions.is_empty() || json_path.is_some(), "reading part of a table"),
                 ])?;
                 match args {
+                    None if let Some(version) = version => {
+                        self.past_relation(name, version, alias).and_then(|relation| self.sampled(relation, sample))
+                    }
                     None => self.named_relation(name, alias).and_then(|relation| self.sampled(relation, sample)),
                     Some(ast::TableFunctionArgs { args, settings: _ }) => {
                         self.table_function(name, args, *with_ordinality, alias, to_left)

@@ -29,6 +29,7 @@ mod ordered_set;
 mod origins;
 mod output;
 mod parameters;
+mod past;
 mod pg_catalog;
 mod policies;
 mod reads;

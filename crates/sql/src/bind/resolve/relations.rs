@@ -258,7 +258,7 @@ pub fn permission_denied<T>(schema: &str) -> Result<T> {
     fail(SqlState::INSUFFICIENT_PRIVILEGE, format!("permission denied for schema {schema}"))
 }
 
-fn no_such_relation(name: &Name) -> Error {
+pub fn no_such_relation(name: &Name) -> Error {
     let error = Error::new(SqlState::UNDEFINED_TABLE, format!("relation \"{name}\" does not exist"));
     match name.name.as_str() {
         "pg_stat_activity" => error.with_hint("shardline.queries lists the statements of the whole cluster."),

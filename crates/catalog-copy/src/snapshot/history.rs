@@ -1,0 +1,28 @@
+use std::sync::Arc;
+
+use catalog_state::state::objects::ObjectKey;
+use model::{Table, TableId, history::PastState};
+
+use super::Snapshot;
+
+impl Snapshot {
+    /// The oldest first.
+    pub fn past_states(&self) -> Vec<PastState> {
+        self.read(|objects| objects.past_states())
+    }
+
+    /// Whether the table holds a past state of another.
+    pub fn is_past(&self, table: TableId) -> bool {
+        self.read(|objects| objects.is_past(table))
+    }
+
+    /// How the table was defined at the end of this state.
+    pub fn past_definition(&self, state: TableId) -> Option<Arc<Table>> {
+        self.read(|objects| objects.get(&ObjectKey::PastDefinition(state)))?.into_table()
+    }
+
+    /// The table under which the committed rows of this one are listed. It is another if its transaction has cloned that.
+    pub fn listed_under(&self, table: TableId) -> TableId {
+        self.uncommitted.get(&table).and_then(|it| it.source).unwrap_or(table)
+    }
+}

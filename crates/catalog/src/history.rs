@@ -1,0 +1,40 @@
+//! The times of commits, by which the catalog knows when each state of a table has held.
+
+use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
+
+use catalog_copy::protocol::Request;
+use catalog_state::{Began, Change, Segment};
+use model::{ClusterVersion, Result, TableId, Version};
+
+use crate::Catalog;
+
+impl Catalog {
+    /// Has this node's commits keep the states that they end.
+    pub fn keep_history(&self) {
+        self.keeps_history.store(true, Relaxed);
+    }
+
+    /// What a commit with these changes begins with.
+    pub(crate) fn time_for(&self, changes: &[Change], version: ClusterVersion) -> Option<Change> {
+        let is_upkeep = |change: &Change| matches!(change, Change::RemoveSegments { .. } | Change::Flush { .. });
+        let is_timed = self.keeps_history.load(Relaxed) && version >= ClusterVersion::V8;
+        (is_timed && !changes.iter().any(is_upkeep)).then(|| Change::Time(now_micros()))
+    }
+
+    /// The time since which the table has been as it is at this version. None if it has changed again, or nobody knows.
+    pub async fn unchanged_since(&self, table: TableId, version: Version) -> Result<Option<i64>> {
+        let began: Option<Began> = self.node.client.ask(Request::Began { version, table }).await?;
+        Ok(began.filter(|it| it.version <= version).map(|it| it.micros))
+    }
+
+    /// The listings that name the segment's file in its shard now, one for each table that shares it.
+    pub fn listings_of(&self, segment: &Segment) -> Vec<Segment> {
+        let read = self.node.follower.mirror.lock().listings_of(segment.id, segment.shard);
+        read()
+    }
+}
+
+/// Since 1970.
+pub fn now_micros() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+}

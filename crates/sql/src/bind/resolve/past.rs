@@ -1,0 +1,136 @@
+//! What a table's name meant at an earlier time, and what it takes to read that.
+
+use std::sync::Arc;
+
+use itertools::Itertools;
+use model::{
+    Error, FullName, Properties, Result, SqlState, Table,
+    acl::Privileges,
+    history::{Ending, PastState},
+};
+
+use super::{Named, Resolver, fail, is_changed, relations::no_such_relation};
+use crate::parse::Name;
+
+/// A table as it was.
+pub struct Then {
+    /// The table of the catalog that has the rows: a hidden clone, or the table itself if it has not changed since.
+    pub stored: Arc<Table>,
+    pub definition: Arc<Table>,
+    /// Its definition now, or its last. The rights and policies of this hold for all of its past.
+    pub today: Arc<Table>,
+}
+
+impl Then {
+    fn present(table: Arc<Table>) -> Self {
+        Self { stored: table.clone(), definition: table.clone(), today: table }
+    }
+
+    /// The rows and columns of then, under the name, the rights and the policies of today.
+    pub fn as_read(&self) -> Table {
+        let Properties { hidden, missing_values, in_c, .. } = self.definition.properties.clone();
+        let (acl, row_security) = (self.today.properties.acl.clone(), self.today.properties.row_security.clone());
+        let Table { id, columns, distribution, .. } = Table::clone(&self.stored);
+        let properties = Properties { hidden, missing_values, in_c, acl, row_security, ..Properties::default() };
+        Table { origin: self.today.origin, properties, ..Table::new(id, self.today.full_name(), columns, distribution) }
+    }
+}
+
+impl Resolver<'_> {
+    /// The last states of the dropped tables that the name can mean, the latest first.
+    pub fn dropped_tables(&self, name: &Name, states: &[PastState]) -> Result<Vec<PastState>> {
+        self.check_database(name)?;
+        let is_gone =
+            |origin| self.schema.table_by_origin(origin).is_none() && self.schema.view_by_id(origin).is_none();
+        let drops = states.iter().rev().filter(|it| it.ended_by == Ending::Drop).unique_by(|it| it.origin);
+        let drops = Vec::from_iter(drops.filter(|it| it.name.name == name.name && is_gone(it.origin)));
+        for schema in self.schemas_for(name) {
+            let full = FullName::new(schema, &name.name);
+            let found = Vec::from_iter(drops.iter().filter(|it| it.name == full).map(|&it| it.clone()));
+            if !found.is_empty() || self.find(&full).is_some() {
+                return Ok(found);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// `last` is the state that its drop has ended.
+    pub fn state_of_dropped(&self, state: &PastState, last: &PastState) -> Result<Then> {
+        let then = self.kept(state, self.kept_tables(last)?.1)?;
+        // Nobody can revoke what was granted on it.
+        self.need(&then.today, None);
+        Ok(then)
+    }
+
+    /// Without a time, it is the table's newest state, by which a statement is described.
+    pub fn table_at(&self, name: &Name, micros: Option<i64>) -> Result<Then> {
+        let states = self.schema.past_states();
+        let dropped = self.dropped_tables(name, &states)?;
+        let (today, is_other) = match self.look_up(name) {
+            Some((_, Named::Table(table))) if table.properties.is_of_table() => (Some(table), false),
+            other => (None, other.is_some()),
+        };
+        if today.is_none() && dropped.is_empty() {
+            return match is_other {
+                true => fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" has no history: only a table has")),
+                false => Err(no_such_relation(name)),
+            };
+        }
+        let Some(micros) = micros else {
+            return today.map_or_else(|| self.state_of_dropped(&dropped[0], &dropped[0]), |it| Ok(Then::present(it)));
+        };
+        // After a clock was set back, two states may claim one time.
+        let state_of = |origin| states.iter().filter(move |it| it.origin == origin && it.held_at(micros)).at_most_one();
+        if let Some(today) = today {
+            let is_present = self.schema.unchanged_since(&today)?.is_some_and(|since| since <= micros);
+            let then = match (state_of(today.origin), is_present) {
+                (Ok(None), false) => None,
+                (Ok(None), true) => Some(Then::present(today)),
+                (Ok(Some(state)), false) => Some(self.kept(state, today)?),
+                _ => return Err(not_kept(name)),
+            };
+            if let Some(then) = then {
+                // Dropping a column is the way to take it from those who may read the table.
+                let shows_no_more = then.today.keeps_columns_of(&then.definition);
+                self.need(&then.today, shows_no_more.then_some(Privileges::SELECT));
+                return Ok(then);
+            }
+        }
+        for last in &dropped {
+            if let Some(state) = state_of(last.origin).map_err(|_| not_kept(name))? {
+                return self.state_of_dropped(state, last);
+            }
+        }
+        Err(not_kept(name))
+    }
+
+    fn kept_tables(&self, state: &PastState) -> Result<(Arc<Table>, Arc<Table>)> {
+        self.schema.past_tables(state.id).ok_or_else(|| Error::internal(format!("past state {} is gone", state.id)))
+    }
+
+    fn kept(&self, state: &PastState, today: Arc<Table>) -> Result<Then> {
+        let (stored, definition) = self.kept_tables(state)?;
+        let has_lost_type = |origin| self.schema.table_by_origin(origin).is_none();
+        if let Some((_, column)) = definition.visible().find(|(_, it)| it.enum_origin().is_some_and(has_lost_type)) {
+            let message = format!("the type of column \"{}\" of table \"{}\" was dropped", column.name, today.name);
+            return fail(SqlState::UNDEFINED_OBJECT, message);
+        }
+        self.note_enums(&definition.columns);
+        Ok(Then { stored, definition, today })
+    }
+
+    /// Today's policies go by today's columns.
+    pub fn check_policies_apply(&self, then: &Then) -> Result<()> {
+        let mut columns = then.today.policies().flat_map(|(_, it)| it.conditions()).flat_map(|it| &it.columns);
+        if self.is_policed(&then.today) && columns.any(|&at| is_changed(at, &then.definition, &then.today)) {
+            let message = format!("a policy of table \"{}\" names a column that was different then", then.today.name);
+            return fail(SqlState::INSUFFICIENT_PRIVILEGE, message);
+        }
+        Ok(())
+    }
+}
+
+fn not_kept(name: &Name) -> Error {
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, format!("the state of table \"{name}\" at that time is not kept"))
+        .with_hint("shardline.past_states lists the times that can be read.")
+}
