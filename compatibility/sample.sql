@@ -194,3 +194,9 @@ REVOKE SELECT ON withdrawn FROM first;
 DROP TABLE withdrawn
 
 ANALYZE every_type
+
+-- A clone shares files, and a dropped table is a past state.
+CREATE TABLE collated_clone CLONE collated;
+CREATE TABLE regretted AS SELECT 1 AS id
+
+DROP TABLE regretted

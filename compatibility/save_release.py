@@ -24,7 +24,7 @@ HERE = Path(__file__).resolve().parent
 STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
 SYSTEM_VIEWS = (
     "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
-    "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups",
+    "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups", "past_states",
 )
 
 # A voter cuts its log once it has 2,048 entries, and each commit makes two.

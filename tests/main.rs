@@ -62,6 +62,7 @@ mod pairs;
 mod parallel_loads;
 mod partition_wise;
 mod partitions;
+mod past_states;
 mod planning;
 mod prepared_statements;
 mod protocol;

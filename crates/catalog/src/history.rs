@@ -14,6 +14,12 @@ impl Catalog {
         self.keeps_history.store(true, Relaxed);
     }
 
+    /// Lets the sweep take this node's files of the past states that have been dropped, although older snapshots see them.
+    pub fn let_go_of_dropped_states(&self) {
+        let mut mirror = self.node.follower.mirror.lock();
+        mirror.let_go_through = mirror.version();
+    }
+
     /// What a commit with these changes begins with.
     pub(crate) fn time_for(&self, changes: &[Change], version: ClusterVersion) -> Option<Change> {
         let is_upkeep = |change: &Change| matches!(change, Change::RemoveSegments { .. } | Change::Flush { .. });

@@ -108,6 +108,10 @@ impl Shards {
             return error;
         }
         let latest = self.0.catalog.latest();
+        if latest.was_past(segment.table) {
+            return Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the past state of the table is no longer kept")
+                .with_detail("Its files were given up for their room, or are lost.");
+        }
         let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));
         let (name, shard) = (name.unwrap_or_else(|| segment.table.to_string()), segment.shard);
         Error::new(

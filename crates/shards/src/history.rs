@@ -1,6 +1,7 @@
 //! Gives up the past states of tables: when they are old, too many or damaged, and when a disk needs their room.
 //!
-//! Each is dropped as any table is, so a statement that is reading one finishes.
+//! Each is dropped as any table is. Only a disk that is over half full does not wait for the snapshots that still see it,
+//! since one of those may be that of the very write which needs the room.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -11,7 +12,7 @@ use std::{
 use catalog::{Change, MemberState, Segment, Snapshot};
 use memory::TheNode;
 use model::{
-    Error, Result, TableId,
+    Result, TableId, Version,
     history::{Ending, PastState},
 };
 use tokio::time::{Instant, sleep};
@@ -20,9 +21,14 @@ use crate::Shards;
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
-/// A look reads all past states, and one at the disk may read all of the node's listings.
-const REST_PER_STATE: Duration = Duration::from_millis(5);
-const REST_AFTER_COUNTING: Duration = Duration::from_secs(8);
+/// A write must not be able to fill the rest of the disk between two looks at it.
+const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(200);
+
+/// A look reads all past states.
+const REST_PER_STATE: Duration = Duration::from_millis(2);
+
+/// Counting their bytes reads all of the node's listings, and may take this part of the time.
+const COUNTING_ONE_IN: u32 = 100;
 
 /// A search for lost files reads all listings of the cluster. A drain may be waiting for it.
 const INSPECT_EVERY: Duration = Duration::from_secs(300);
@@ -38,30 +44,29 @@ const MOST_LISTINGS: u64 = 1 << 20;
 const DROPPED_AT_ONCE: usize = 64;
 const LISTINGS_DROPPED_AT_ONCE: u64 = 4096;
 
+/// What the past states take of this node's disk.
+struct Counted {
+    version: Version,
+    states: Vec<PastState>,
+    bytes: BTreeMap<TableId, u64>,
+    /// The bytes are of an earlier version, since it is too early to count again.
+    is_stale: bool,
+    not_before: Instant,
+}
+
 impl Shards {
-    /// `kept_for` counts only while this node leads.
+    /// It does nothing unless this node leads.
     pub(crate) async fn trim_history(&self, kept_for: Duration) -> Infallible {
-        let mut inspected = Instant::now();
+        let (mut inspected, mut rest) = (Instant::now(), Duration::ZERO);
         loop {
-            sleep(LOOK_EVERY).await;
-            let (latest, is_leader) = (self.0.catalog.latest(), self.0.catalog.is_leader());
-            let states = if is_leader || self.is_half_full().await { latest.past_states() } else { Vec::new() };
-            if states.is_empty() {
-                continue;
+            sleep(LOOK_EVERY + rest).await;
+            let latest = self.0.catalog.latest();
+            let states = if self.0.catalog.is_leader() { latest.past_states() } else { Vec::new() };
+            rest = REST_PER_STATE * states.len() as u32;
+            if !states.is_empty() {
+                let lost = self.lost_tables(&latest, &mut inspected).await.unwrap_or_default();
+                self.drop_states(&latest, spent(&latest, &states, kept_for, &lost)).await;
             }
-            let rest = REST_PER_STATE * states.len() as u32;
-            let trim = async {
-                if is_leader {
-                    let lost = self.lost_tables(&latest, &mut inspected).await?;
-                    self.drop_states(&latest, spent(&latest, &states, kept_for, &lost)).await?;
-                }
-                self.make_room().await
-            };
-            if let Err(error) = trim.await {
-                tracing::debug!(%error, "past states stay for now");
-            }
-            drop((latest, states));
-            sleep(rest).await;
         }
     }
 
@@ -77,40 +82,55 @@ impl Shards {
         Ok(report.tables.into_iter().filter(|(_, it)| it.lost > 0).map(|(table, _)| table).collect())
     }
 
-    /// Until then, nothing on the disk can take more than is free.
-    async fn is_half_full(&self) -> bool {
-        self.disk_space().await.is_ok_and(|space| space.room_bytes() < space.total_bytes / 2)
-    }
-
-    async fn disk_space(&self) -> Result<memory::DiskSpace> {
-        let disk = self.0.disk.clone();
-        Ok(memory::spawn_blocking(TheNode, move || disk.space()).await.map_err(Error::internal)??)
-    }
-
     /// Past states may take as much of a disk as is still free. So they have gone by the time that it is full.
-    async fn make_room(&self) -> Result<()> {
-        let (room_bytes, latest) = (self.disk_space().await?.room_bytes(), self.0.catalog.latest());
-        let states = latest.past_states();
-        if states.iter().map(|state| latest.bytes(state.id)).sum::<u64>() <= room_bytes {
-            return Ok(());
+    pub(crate) async fn keep_room(&self) -> Infallible {
+        let mut counted: Option<Counted> = None;
+        loop {
+            let has_history = self.0.catalog.latest().has_past_states();
+            sleep(if has_history { LOOK_AT_DISK_EVERY } else { LOOK_EVERY }).await;
+            let disk = self.0.disk.clone();
+            let Ok(Ok(space)) = memory::spawn_blocking(TheNode, move || disk.space()).await else { continue };
+            // Until then, nothing on the disk can take more than is free.
+            if space.room_bytes() >= space.total_bytes / 2 {
+                continue;
+            }
+            self.0.catalog.let_go_of_dropped_states();
+            let (latest, earlier) = (self.0.catalog.latest(), counted.take());
+            let is_gone = |(&state, &bytes): (_, &u64)| bytes > 0 && !latest.is_past(state);
+            if earlier.as_ref().is_some_and(|it| it.version != latest.version() && it.bytes.iter().any(is_gone)) {
+                let _ = self.sweep().await;
+            }
+            let now = counted.insert(self.count(&latest, earlier).await);
+            let bytes = |state| now.bytes.get(&state).copied().unwrap_or(0);
+            let given_up = beyond(&now.states, space.room_bytes(), bytes);
+            if !given_up.is_empty() {
+                tracing::warn!(states = given_up.len(), "past states are given up, since the disk needs their room");
+                self.drop_states(&latest, given_up).await;
+            }
+            sleep(REST_PER_STATE * now.states.len() as u32 / 10).await;
         }
-        let here = self.bytes_kept_for(&latest, &states).await;
-        let mut given_up = Vec::new();
-        if here.values().sum::<u64>() > room_bytes {
-            // A file goes with the last state that has it, so the earlier ones of its table must go first.
-            given_up = beyond(&states, room_bytes, |state| here.get(&state).copied().unwrap_or(0));
-            tracing::warn!(states = given_up.len(), "past states are given up, since the disk needs their room");
-        }
-        self.drop_states(&latest, given_up).await?;
-        drop(latest);
-        sleep(REST_AFTER_COUNTING).await;
-        Ok(())
     }
 
-    /// The bytes of this node's files that only past states list. Each file counts for the last of those.
+    async fn count(&self, latest: &Snapshot, earlier: Option<Counted>) -> Counted {
+        let (version, began) = (latest.version(), Instant::now());
+        let mut counted = match earlier {
+            Some(earlier) if earlier.version == version && !earlier.is_stale => return earlier,
+            Some(earlier) => earlier,
+            None => Counted { version, states: Vec::new(), bytes: BTreeMap::new(), is_stale: true, not_before: began },
+        };
+        (counted.version, counted.states, counted.is_stale) = (version, latest.past_states(), true);
+        counted.bytes.retain(|state, _| counted.states.binary_search_by_key(state, |it| it.id).is_ok());
+        if began >= counted.not_before {
+            counted.bytes = self.bytes_kept_for(latest, &counted.states).await;
+            (counted.is_stale, counted.not_before) = (false, began + began.elapsed() * COUNTING_ONE_IN);
+        }
+        counted
+    }
+
+    /// The bytes of this node's files that only past states list. Each file counts for the last of those, with which it goes.
     async fn bytes_kept_for(&self, latest: &Snapshot, states: &[PastState]) -> BTreeMap<TableId, u64> {
         let (past, mut bytes) = (BTreeSet::from_iter(states.iter().map(|state| state.id)), BTreeMap::new());
-        for (shard, replica) in self.own_replicas(latest) {
+        for (shard, replica) in self.own_replicas(latest).into_iter().filter(|_| !past.is_empty()) {
             for segment in self.0.catalog.kept_segments(shard.id) {
                 let is_earlier = |other: &Segment| other.table <= segment.table && past.contains(&other.table);
                 if past.contains(&segment.table)
@@ -125,7 +145,7 @@ impl Shards {
         bytes
     }
 
-    async fn drop_states(&self, latest: &Snapshot, mut states: Vec<TableId>) -> Result<()> {
+    async fn drop_states(&self, latest: &Snapshot, mut states: Vec<TableId>) {
         // The oldest go first, since the last state of a dropped table says who may read the others.
         states.sort_by_key(|&state| std::cmp::Reverse(state));
         while !states.is_empty() {
@@ -137,9 +157,11 @@ impl Shards {
                 listings += latest.size(state).segments;
                 changes.push(Change::DropTable(state));
             }
-            self.0.catalog.commit(&self.0.catalog.begin_write().await?, changes).await?;
+            let commit = async { self.0.catalog.commit(&self.0.catalog.begin_write().await?, changes).await };
+            if let Err(error) = commit.await {
+                return tracing::debug!(%error, "past states stay for now");
+            }
         }
-        Ok(())
     }
 
     /// The segment, and the listings of other tables that name its file, as a `Step` takes them.

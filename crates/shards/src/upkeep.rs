@@ -120,6 +120,7 @@ impl Shards {
             never = self.move_when_leading(policy) => never,
             never = self.keep_checking_names(NAMES_EVERY) => never,
             never = self.report_room() => never,
+            never = self.keep_room() => never,
             never = self.keep_reporting_lag() => never,
         }
     }

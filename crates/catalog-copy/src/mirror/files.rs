@@ -6,7 +6,7 @@ use catalog_state::{
     Segment, SegmentId,
     segment::{Listing, ManifestId},
     state::{
-        Intents, manifests,
+        Intents, history, manifests,
         readable::Readable,
         rows::{FrozenRows, ReadRows, Rows, Space, successor},
     },
@@ -165,6 +165,7 @@ impl Mirror {
             version: self.version(),
             gc_watermark: self.records.gc_watermark,
             readable: self.readable.clone(),
+            let_go_through: self.let_go_through,
             intents,
             replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
@@ -199,6 +200,7 @@ pub struct Needed {
     version: Version,
     gc_watermark: Version,
     readable: Readable,
+    let_go_through: Version,
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
@@ -226,7 +228,8 @@ impl Needed {
         let prefix = Space::File.key(id.numbers());
         let files = or_stop(self.rows.scan::<IndexedFile>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
         let is_seen = |it: &IndexedFile, removed| {
-            removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed))
+            let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, it.table));
+            removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed)) && !is_let_go()
         };
         files.filter(move |it| it.file.removed.is_none_or(|removed| is_seen(it, removed))).map(|it| it.file.shard)
     }

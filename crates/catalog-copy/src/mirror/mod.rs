@@ -64,6 +64,8 @@ pub struct Mirror {
     /// Likewise.
     pub readable: Readable,
     pub recent: recent::Recent,
+    /// No snapshot keeps a file by the listing of a past state that this version or an earlier one has removed.
+    pub let_go_through: Version,
 }
 
 /// An update that has not come whole. Its ended records, objects and listings are in the store already, where they
@@ -99,6 +101,7 @@ impl Mirror {
             last_intents: Intents::default(),
             readable: Readable::default(),
             recent: Default::default(),
+            let_go_through: Version(0),
             unwritten: Vec::new(),
         }
     }

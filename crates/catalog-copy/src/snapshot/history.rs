@@ -1,6 +1,9 @@
 use std::sync::Arc;
 
-use catalog_state::state::objects::ObjectKey;
+use catalog_state::state::{
+    history,
+    objects::{Kind, ObjectKey},
+};
 use model::{Table, TableId, history::PastState};
 
 use super::Snapshot;
@@ -14,6 +17,15 @@ impl Snapshot {
     /// Whether the table holds a past state of another.
     pub fn is_past(&self, table: TableId) -> bool {
         self.read(|objects| objects.is_past(table))
+    }
+
+    pub fn has_past_states(&self) -> bool {
+        self.all(Kind::Past).next().is_some()
+    }
+
+    /// Whether the table holds a past state, or has done so since the GC watermark.
+    pub fn was_past(&self, table: TableId) -> bool {
+        self.read_rows(|rows| history::has_been_past(rows, table))
     }
 
     /// How the table was defined at the end of this state.

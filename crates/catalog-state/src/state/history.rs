@@ -72,6 +72,11 @@ pub(super) fn forget(rows: &mut Rows, table: TableId) -> io::Result<()> {
     rows.erase(&began_key(table))
 }
 
+/// Whether the table holds a past state, or has done so since the GC watermark.
+pub fn has_been_past(rows: &impl ReadRows, table: TableId) -> io::Result<bool> {
+    Ok(objects::entry(rows, &ObjectKey::Past(table), NEWEST)?.is_some())
+}
+
 impl<R: ReadRows> Objects<'_, R> {
     /// The oldest first.
     pub fn past_states(&self) -> io::Result<Vec<PastState>> {

@@ -1,0 +1,145 @@
+//! Reading tables as they were, who may, and the room that it takes. The simulation has this under faults.
+
+use std::time::SystemTime;
+
+use crate::{
+    harness::{Client, Cluster, eventually},
+    users::log_in,
+};
+
+async fn as_of_now(client: &Client) -> String {
+    format!("FOR SYSTEM_TIME AS OF '{}'", client.row("SELECT now()").await)
+}
+
+#[tokio::test]
+async fn a_table_reads_with_the_rows_and_columns_that_it_had() {
+    let cluster = Cluster::start(3).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(3).await);
+    client.run("CREATE TABLE t AS SELECT k, k * 2 AS v, 'x' AS note FROM generate_series(1, 20000) k").await;
+    let mut states = Vec::new();
+    for change in [
+        "UPDATE t SET v = 0",
+        "ALTER TABLE t DROP COLUMN note",
+        "ALTER TABLE t ALTER v TYPE text",
+        "ALTER TABLE t SET DISTRIBUTED REPLICATED",
+        "ALTER TABLE t ADD more int DEFAULT 3",
+        "INSERT INTO t SELECT * FROM t",
+        "TRUNCATE t; INSERT INTO t VALUES (1), (2)",
+        "DELETE FROM t WHERE k = 1",
+        "DROP TABLE t; CREATE TABLE t AS SELECT 'new' AS k",
+    ] {
+        states.push((as_of_now(&client).await, client.rows("SELECT * FROM t ORDER BY 1").await));
+        client.run(change).await;
+    }
+    for (time, rows) in &states {
+        assert!(other.rows(&format!("SELECT * FROM t {time} ORDER BY 1")).await == *rows, "{time}");
+        other.run(&format!("CREATE TABLE c CLONE t {time}")).await;
+        assert!(client.rows("SELECT * FROM c ORDER BY 1").await == *rows, "{time}");
+        client.run("DROP TABLE c").await;
+    }
+    let (first, second) = (&states[0].0, &states[1].0);
+    let lost = format!("SELECT sum(a.v - b.v) FROM t {first} a JOIN t {second} AS b USING (k)");
+    assert_eq!(other.row(&lost).await, "400020000");
+    let now = other.query_one("SELECT k FROM t FOR SYSTEM_TIME AS OF $1", &[&SystemTime::now()]).await.unwrap();
+    assert_eq!(now.get::<_, &str>(0), "new");
+
+    // One row in 20,000 is no reason to keep a state, and the next one must not stand in for it.
+    client.run(&format!("CREATE TABLE c CLONE t {first}")).await;
+    let unkept = as_of_now(&client).await;
+    client.run("DELETE FROM c WHERE k = 1").await;
+    assert_eq!(client.state(&format!("SELECT * FROM c {unkept}")).await, "55000");
+    client.run("TRUNCATE c").await;
+    assert_eq!(client.state(&format!("SELECT * FROM c {unkept}")).await, "55000");
+    assert_eq!(client.state(&format!("BEGIN; INSERT INTO c VALUES (1); TABLE c {}", as_of_now(&client).await)).await, "55000");
+}
+
+#[tokio::test]
+async fn a_clone_is_of_its_transactions_snapshot_if_that_has_read_rows() {
+    let cluster = Cluster::start(2).await;
+    let (client, writer) = (cluster.connect(1).await, cluster.connect(2).await);
+    client.run("CREATE TABLE t (id serial PRIMARY KEY, v int); INSERT INTO t (v) VALUES (1)").await;
+    client.run("BEGIN; CREATE TABLE c CLONE t").await;
+    writer.run("INSERT INTO t (v) VALUES (2)").await;
+    client.run("COMMIT; INSERT INTO c (v) VALUES (3)").await;
+    assert_eq!(client.rows("SELECT * FROM c ORDER BY 1").await, ["1|1", "2|2", "3|3"]);
+
+    client.run("BEGIN; CREATE TABLE d CLONE t").await;
+    writer.run("DELETE FROM t").await;
+    assert_eq!(client.rows("SELECT v FROM d ORDER BY 1").await, ["1", "2"]);
+    assert_eq!(client.state("COMMIT").await, "40001");
+
+    client.run("DROP TABLE c").await;
+    client.run("BEGIN; UNDROP TABLE c; ALTER TABLE c RENAME TO first").await;
+    writer.run("UNDROP TABLE c; ALTER TABLE c RENAME TO second").await;
+    assert_eq!(client.state("COMMIT").await, "40001");
+}
+
+#[tokio::test]
+async fn todays_rights_and_policies_hold_for_every_past() {
+    let cluster = Cluster::start(2).await;
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob; CREATE ROLE eve; GRANT CREATE ON SCHEMA public TO ann;
+        CREATE TABLE pay AS SELECT id, id * 10 AS amount, 'secret' AS note FROM generate_series(1, 4) id;
+        ALTER TABLE pay OWNER TO bob; GRANT SELECT ON pay TO ann, eve";
+    admin.run(setup).await;
+    let (ann, then) = (log_in(&cluster, 2, "ann", "pw").await.unwrap(), as_of_now(&admin).await);
+    let (read, clone) = (format!("SELECT sum(amount) FROM pay {then}"), format!("CREATE TABLE mine CLONE pay {then}"));
+    let listed = "SELECT count(*) FROM shardline.past_states WHERE name = 'pay'";
+    admin.run("TRUNCATE pay; INSERT INTO pay VALUES (1, 1), (9, 9)").await;
+    assert_eq!([ann.row(&read).await, ann.row(listed).await], ["100", "1"]);
+    ann.run(&format!("{clone}; DELETE FROM mine WHERE id = 1; DROP TABLE mine; CREATE TABLE own (id int)")).await;
+    assert_eq!(ann.state("PURGE TABLE pay").await, "42501");
+
+    admin.run("ALTER TABLE pay ENABLE ROW LEVEL SECURITY; CREATE POLICY low ON pay TO ann, eve USING (id <= 2)").await;
+    assert_eq!([ann.row(&read).await, ann.row(listed).await], ["30", "0"]);
+    assert_eq!([ann.state(&clone).await, ann.state("CREATE TABLE mine CLONE pay").await], ["0A000", "0A000"]);
+    admin.run("ALTER TABLE pay RENAME id TO x; ALTER TABLE pay RENAME amount TO id").await;
+    assert_eq!(ann.state(&read).await, "42501");
+    admin.run("ALTER TABLE pay RENAME id TO amount; ALTER TABLE pay RENAME x TO id").await;
+
+    admin.run("REVOKE SELECT ON pay FROM ann").await;
+    assert_eq!(ann.state(&read).await, "42501");
+    admin.run("GRANT SELECT ON pay TO ann; ALTER TABLE pay DROP COLUMN note").await;
+    assert_eq!(ann.state(&read).await, "42501");
+
+    let last = format!("SELECT sum(amount) FROM pay {}", as_of_now(&admin).await);
+    assert_eq!(ann.row(&last).await, "1");
+    admin.run("DROP TABLE pay").await;
+    admin.run("DROP ROLE eve").await;
+    ann.run("CREATE TABLE pay (id int)").await;
+    assert_eq!([ann.state(&last).await, ann.state(&clone).await], ["42501", "42501"]);
+    ann.run("DROP TABLE pay PURGE").await;
+    assert_eq!([ann.state("UNDROP TABLE pay").await, ann.row(listed).await], ["42501", "0"]);
+
+    admin.run("UNDROP TABLE pay").await;
+    assert_eq!(admin.row("SELECT tableowner FROM pg_tables WHERE tablename = 'pay'").await, "bob");
+    assert_eq!([ann.row("SELECT sum(amount) FROM pay").await, admin.row(&read).await], ["1", "100"]);
+}
+
+/// The disks have a reserve of 100 MiB, and the test says how much is free beyond that.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn history_gives_way_on_a_filling_disk_even_under_an_open_transaction() {
+    let cluster = crate::scarcity::start(3).await;
+    let (client, reader) = (cluster.connect(1).await, cluster.connect(2).await);
+    let leave_free = |mib: u64| {
+        for marker in cluster.nodes().iter().map(|node| node.data.join("no-space")) {
+            std::fs::write(marker.with_extension("new"), (100 + mib).to_string()).unwrap();
+            std::fs::rename(marker.with_extension("new"), marker).unwrap();
+        }
+    };
+    leave_free(100);
+    client.run("CREATE TABLE small AS SELECT 1 AS k; DROP TABLE small; CREATE TABLE small AS SELECT 2 AS k").await;
+    client.run("CREATE TABLE large AS SELECT k, md5(k::text) FROM generate_series(1, 300000) k").await;
+    client.run("DROP TABLE small").await;
+    client.run("DROP TABLE large").await;
+    reader.run("BEGIN; SELECT count(*) FROM shardline.past_states").await;
+    leave_free(1);
+    let kept = async || client.rows("SELECT name FROM shardline.past_states").await;
+    eventually("the large table is given up", async || kept().await == ["small"]).await;
+    let files = || cluster.nodes().iter().enumerate().map(|(at, _)| cluster.segments(at + 1).len()).sum::<usize>();
+    eventually("its files go", async || files() == 3).await;
+    assert_eq!(reader.state("UNDROP TABLE large; SELECT max(md5) FROM large").await, "55000");
+    client.run("UNDROP TABLE small").await;
+    assert_eq!(client.row("SELECT k FROM small").await, "2");
+}
