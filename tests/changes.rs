@@ -91,7 +91,7 @@ async fn a_row_that_was_changed_in_a_shard_which_has_split_is_given_once() {
 
 #[tokio::test]
 async fn a_bookmark_keeps_the_values_of_deleted_rows_while_older_files_are_collected() {
-    let cluster = Cluster::start(1).await;
+    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 2 --history 0").await;
     let client = cluster.connect(1).await;
     let create = |name| format!("CREATE TABLE {name} AS SELECT k, 2 * k AS v FROM generate_series(1, 200000) k");
     client.run(&create("dropped")).await;

@@ -40,6 +40,7 @@ mod hostile;
 mod hung_files;
 mod identity;
 mod impostors;
+mod increments;
 mod inlining;
 mod known_answers;
 #[allow(dead_code)]

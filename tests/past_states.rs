@@ -50,7 +50,10 @@ async fn a_table_reads_with_the_rows_and_columns_that_it_had() {
     assert_eq!(client.state(&format!("SELECT * FROM c {unkept}")).await, "55000");
     client.run("TRUNCATE c").await;
     assert_eq!(client.state(&format!("SELECT * FROM c {unkept}")).await, "55000");
-    assert_eq!(client.state(&format!("BEGIN; INSERT INTO c VALUES (1); TABLE c {}", as_of_now(&client).await)).await, "55000");
+    assert_eq!(
+        client.state(&format!("BEGIN; INSERT INTO c VALUES (1); TABLE c {}", as_of_now(&client).await)).await,
+        "55000"
+    );
 }
 
 #[tokio::test]
@@ -78,7 +81,8 @@ async fn a_clone_is_of_its_transactions_snapshot_if_that_has_read_rows() {
 async fn todays_rights_and_policies_hold_for_every_past() {
     let cluster = Cluster::start(2).await;
     let admin = cluster.connect(1).await;
-    let setup = "CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob; CREATE ROLE eve; GRANT CREATE ON SCHEMA public TO ann;
+    let setup =
+        "CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob; CREATE ROLE eve; GRANT CREATE ON SCHEMA public TO ann;
         CREATE TABLE pay AS SELECT id, id * 10 AS amount, 'secret' AS note FROM generate_series(1, 4) id;
         ALTER TABLE pay OWNER TO bob; GRANT SELECT ON pay TO ann, eve";
     admin.run(setup).await;
@@ -93,9 +97,13 @@ async fn todays_rights_and_policies_hold_for_every_past() {
     admin.run("ALTER TABLE pay ENABLE ROW LEVEL SECURITY; CREATE POLICY low ON pay TO ann, eve USING (id <= 2)").await;
     assert_eq!([ann.row(&read).await, ann.row(listed).await], ["30", "0"]);
     assert_eq!([ann.state(&clone).await, ann.state("CREATE TABLE mine CLONE pay").await], ["0A000", "0A000"]);
-    admin.run("ALTER TABLE pay RENAME id TO x; ALTER TABLE pay RENAME amount TO id").await;
+    // Today's `id` was called `amount` then, so the policy would test another column.
+    let swap = "DROP POLICY low ON pay; ALTER TABLE pay RENAME id TO x; ALTER TABLE pay RENAME amount TO id;
+        ALTER TABLE pay RENAME x TO amount; CREATE POLICY low ON pay TO ann, eve USING (id <= 2)";
+    admin.run(swap).await;
     assert_eq!(ann.state(&read).await, "42501");
-    admin.run("ALTER TABLE pay RENAME id TO amount; ALTER TABLE pay RENAME x TO id").await;
+    admin.run(swap).await;
+    assert_eq!(ann.row(&read).await, "30");
 
     admin.run("REVOKE SELECT ON pay FROM ann").await;
     assert_eq!(ann.state(&read).await, "42501");
@@ -120,7 +128,9 @@ async fn todays_rights_and_policies_hold_for_every_past() {
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn history_gives_way_on_a_filling_disk_even_under_an_open_transaction() {
-    let cluster = crate::scarcity::start(3).await;
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher("up --port 0 --nodes 3 --memory 256MiB --threads 2 --inline-limit 0").await;
     let (client, reader) = (cluster.connect(1).await, cluster.connect(2).await);
     let leave_free = |mib: u64| {
         for marker in cluster.nodes().iter().map(|node| node.data.join("no-space")) {
@@ -132,6 +142,7 @@ async fn history_gives_way_on_a_filling_disk_even_under_an_open_transaction() {
     client.run("CREATE TABLE small AS SELECT 1 AS k; DROP TABLE small; CREATE TABLE small AS SELECT 2 AS k").await;
     client.run("CREATE TABLE large AS SELECT k, md5(k::text) FROM generate_series(1, 300000) k").await;
     client.run("DROP TABLE small").await;
+    let then = as_of_now(&client).await;
     client.run("DROP TABLE large").await;
     reader.run("BEGIN; SELECT count(*) FROM shardline.past_states").await;
     leave_free(1);
@@ -139,7 +150,7 @@ async fn history_gives_way_on_a_filling_disk_even_under_an_open_transaction() {
     eventually("the large table is given up", async || kept().await == ["small"]).await;
     let files = || cluster.nodes().iter().enumerate().map(|(at, _)| cluster.segments(at + 1).len()).sum::<usize>();
     eventually("its files go", async || files() == 3).await;
-    assert_eq!(reader.state("UNDROP TABLE large; SELECT max(md5) FROM large").await, "55000");
+    assert_eq!(reader.state(&format!("SELECT max(md5) FROM large {then}")).await, "55000");
     client.run("UNDROP TABLE small").await;
     assert_eq!(client.row("SELECT k FROM small").await, "2");
 }

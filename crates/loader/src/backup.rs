@@ -1,14 +1,18 @@
 //! `shardline backup`: one snapshot as Parquet files, and a manifest that is written last.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use files::{FILE_BYTES, Format, Location, WriteOptions, new_file};
-use model::FullName;
+use indicatif::HumanBytes;
+use model::{FullName, Table, TableColumn};
 
 use crate::{
     address::Address,
     connection::{Connection, literal},
     definitions::{self, Without},
+    increments::Increments,
     interruptible,
     manifest::{FORMAT, Manifest, SavedTable},
     on_nodes,
@@ -16,15 +20,21 @@ use crate::{
     rights::{SavedGrants, SavedRights},
     row_bar,
     rows::{Objects, Rows},
+    saved_rows::SavedRows,
 };
 
 /// Each node writes a file of its own, which a smaller table is not worth.
 const LEAST_ROWS_FOR_NODES: u64 = 1 << 18;
 
+const NO_BASE: &str = "the backup in this folder cannot be added to. Begin a new one in another";
+
 #[derive(Args)]
 pub struct Backup {
     /// A folder that is new or empty, here or as s3://bucket/key
     destination: String,
+    /// If the folder has a backup, add a snapshot to that, and write only the rows that it lacks
+    #[arg(long)]
+    incremental: bool,
     // Turn it on for fewer and larger files. Off because one node then bounds the backup (journal 1424).
     /// Write the files here, even if the nodes could do so themselves
     #[arg(long)]
@@ -38,15 +48,49 @@ pub struct Backup {
     address: Address,
 }
 
+/// A snapshot that is added to a backup.
+struct Increment<'a> {
+    /// Below the backup's root.
+    folder: String,
+    last: &'a Manifest,
+}
+
+impl<'a> Increment<'a> {
+    /// Those of the last snapshot that have the same name and the same columns in this one.
+    fn tables_continued_by(&self, manifest: &Manifest) -> Result<BTreeMap<FullName, &'a SavedTable>> {
+        let columns_in = |manifest| {
+            let columns = |table: &Table| {
+                let of_enum = |column: &TableColumn| column.enum_origin().map(|_| column.ty.is_array());
+                Vec::from_iter(table.visible().map(|(_, it)| (it.name.clone(), of_enum(it).ok_or(it.ty))))
+            };
+            let tables = definitions::check(manifest)?;
+            anyhow::Ok(BTreeMap::from_iter(tables.iter().map(|table| (table.full_name(), columns(table)))))
+        };
+        let (then, now) = (columns_in(self.last).context(NO_BASE)?, columns_in(manifest)?);
+        let tables = self.last.tables.iter().map(|table| (table.full_name(), table));
+        Ok(tables.filter(|(name, _)| then.get(name) == now.get(name)).collect())
+    }
+}
+
 impl Backup {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
         let root = Location::parse(&self.destination)?;
-        root.check_unused().await?;
+        let increments = if self.incremental { Some(Increments::list(&root).await?) } else { None };
+        let last = if let Some(increments) = &increments { increments.last_finished().await? } else { None };
+        if last.is_none() {
+            root.check_unused().await?;
+        }
         let (connection, mut outputs, mut made) = (self.address.connect().await?, Vec::new(), Vec::new());
         let saved = async {
-            let mut manifest = interruptible(self.save(&connection, &root, &mut outputs)).await?;
-            manifest.write(&root, &mut made).await.map(|()| manifest)
+            let increment = match increments.as_ref().zip(last.as_ref()) {
+                Some((increments, last)) => Some(Increment { folder: increments.begin(&mut made).await?, last }),
+                None => None,
+            };
+            let save = self.save(&connection, &root, increment.as_ref(), (&mut outputs, &mut made));
+            let mut manifest = interruptible(save).await?;
+            let folder = increment.map_or(Ok(root.clone()), |it| root.join(&it.folder))?;
+            manifest.write(&folder, &mut made).await.map(|()| manifest)
         };
         match saved.await {
             Ok(manifest) => {
@@ -57,7 +101,9 @@ impl Backup {
                     }
                     Some(_) => "The users' passwords are not in it. Only an admin's backup has them.",
                 };
-                crate::report(std::io::stdout(), format_args!("Saved {} in {root}\n{users}", manifest.summary()))
+                let new = last.as_ref().map(|_| format!(", of which {} are new", HumanBytes(manifest.own_bytes())));
+                let (summary, new) = (manifest.summary(), new.unwrap_or_default());
+                crate::report(std::io::stdout(), format_args!("Saved {summary} in {root}{new}\n{users}"))
             }
             Err(error) => {
                 new_file::delete_all(&made).await;
@@ -70,7 +116,14 @@ impl Backup {
         Ok(())
     }
 
-    async fn save(&self, connection: &Connection, root: &Location, outputs: &mut Vec<Output>) -> Result<Manifest> {
+    /// All that it writes is added to `outputs` or to `made`.
+    async fn save(
+        &self,
+        connection: &Connection,
+        root: &Location,
+        increment: Option<&Increment<'_>>,
+        (outputs, made): (&mut Vec<Output>, &mut Vec<Location>),
+    ) -> Result<Manifest> {
         // A node of an earlier release has only the plain form.
         let has_exact = connection.client.prepare("SELECT * FROM shardline.definition_of('t', 'exact')").await.is_ok();
         connection.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY").await?;
@@ -82,6 +135,7 @@ impl Backup {
         definitions::set_broken_views_aside(&mut manifest)?;
         // Rows that were stored while the nodes had more memory are saved too.
         expression::set_value_limit(usize::MAX);
+        let continued = increment.map(|it| it.tables_continued_by(&manifest)).transpose()?.unwrap_or_default();
         let progress = row_bar(String::new(), Some(objects.all_rows()));
         let materialized =
             objects.names.iter().filter_map(|(kind, name)| (kind == "materialized view").then_some(name));
@@ -97,11 +151,17 @@ impl Backup {
             if rows.expected == Some(0) && materialized.contains(&table) {
                 continue;
             }
+            let known = match continued.get(&table) {
+                Some(last) => SavedRows::read(root, last, &rows.columns).await.context(NO_BASE)?,
+                None => None,
+            };
+            increment.iter().for_each(|it| saved.folder = format!("{}/{}", it.folder, saved.folder));
             let options = WriteOptions { format: Some(Format::Parquet), ..WriteOptions::default() };
             outputs.push(Output::new(root.join(&saved.folder)?, &rows.columns, &options, Some(self.file_bytes))?);
             let output = outputs.last_mut().expect("one was just added");
             saved.rows = rows.expected.with_context(|| format!("the cluster has no count for {table}"))?;
             if !self.through_client
+                && known.is_none()
                 && saved.rows >= LEAST_ROWS_FOR_NODES
                 && let Some(count) =
                     on_nodes::export(&self.address, connection, &rows, &output.location, &options).await?
@@ -115,7 +175,21 @@ impl Backup {
                 progress.inc(count);
                 continue;
             }
-            output.write(connection, &rows, &progress).await.with_context(|| format!("cannot save {table}"))?;
+            let unsaved = || format!("cannot save {table}");
+            if let Some(mut known) = known {
+                output
+                    .write_some(connection, &rows, &progress, |it| known.new_among(it))
+                    .await
+                    .with_context(unsaved)?;
+                let has_new_rows = known.new_rows > 0;
+                saved.earlier = known.finish(root, format!("{}.gone", saved.folder), made).await?;
+                if !has_new_rows {
+                    outputs.pop().expect("one was just added").remove().await;
+                    continue;
+                }
+            } else {
+                output.write(connection, &rows, &progress).await.with_context(unsaved)?;
+            }
             output.name_files().await?;
             // A bucket for backups may allow no deletes, and a restore reads only what the manifest lists.
             if let Err(error) = output.unmark().await {
@@ -171,7 +245,15 @@ async fn without_rows(connection: &Connection, objects: &Objects, has_exact: boo
             "view" | "materialized view" => manifest.views.push(statement().await?),
             "table" => {
                 let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);
-                manifest.tables.push(SavedTable { schema, name, statement, rows: 0, folder, files: Vec::new() });
+                manifest.tables.push(SavedTable {
+                    schema,
+                    name,
+                    statement,
+                    rows: 0,
+                    folder,
+                    files: Vec::new(),
+                    earlier: None,
+                });
             }
             _ => bail!("the cluster has a {kind}, which this version cannot save"),
         }

@@ -40,11 +40,7 @@ impl Without {
     pub fn apply(&self, manifest: &mut Manifest) -> Result<LeftOutRows> {
         let all_partitions = partitions::all_in(manifest);
         for written in &self.names {
-            let name = match &sql::names_in_list(&dots_as_commas(written)).map_err(explained)?[..] {
-                [name] => FullName::public(name),
-                [schema, name] => FullName::new(schema, name),
-                _ => bail!("{written} is not the name of a table or a view"),
-            };
+            let name = name_in(written)?;
             let before = manifest.tables.len() + manifest.views.len();
             manifest.tables.retain(|table| table.full_name() != name);
             manifest.views.retain(|view| made_by(view) != Some(&sql::quote_full_name(&name)));
@@ -73,7 +69,7 @@ impl Without {
 }
 
 /// Without its view, a materialized one becomes a table with its rows. One that was never filled would pass for empty.
-fn leave_out_unfilled(tables: &mut Vec<SavedTable>, views: &[String]) {
+pub fn leave_out_unfilled(tables: &mut Vec<SavedTable>, views: &[String]) {
     let is_unfilled = |view: &&String| {
         view.starts_with("CREATE PREBUILT")
             && sql::statements_in(view)
@@ -84,6 +80,14 @@ fn leave_out_unfilled(tables: &mut Vec<SavedTable>, views: &[String]) {
     tables.retain(|table| !unfilled.contains(&*sql::quote_full_name(&table.full_name())));
 }
 
+pub fn name_in(written: &str) -> Result<FullName> {
+    match &sql::names_in_list(&dots_as_commas(written)).map_err(explained)?[..] {
+        [name] => Ok(FullName::public(name)),
+        [schema, name] => Ok(FullName::new(schema, name)),
+        _ => bail!("{written} is not the name of a table or a view"),
+    }
+}
+
 fn dots_as_commas(name: &str) -> String {
     let parts =
         name.split('"').enumerate().map(|(at, part)| if at % 2 == 0 { part.replace('.', ",") } else { part.into() });
@@ -92,9 +96,16 @@ fn dots_as_commas(name: &str) -> String {
 
 /// The table or view that a manifest's statement makes, in its quotes. The statement need not be sound beyond that.
 fn made_by(statement: &str) -> Option<&str> {
-    let rest = ["CREATE TABLE ", "CREATE VIEW ", "CREATE PREBUILT MATERIALIZED VIEW "]
-        .iter()
-        .find_map(|start| statement.strip_prefix(start))?;
+    name_after(&["CREATE TABLE ", "CREATE VIEW ", "CREATE PREBUILT MATERIALIZED VIEW "], statement)
+}
+
+/// As `made_by`, for types and sequences too.
+pub fn anything_made_by(statement: &str) -> Option<&str> {
+    made_by(statement).or_else(|| name_after(&["CREATE TYPE ", "CREATE SEQUENCE "], statement))
+}
+
+fn name_after<'a>(starts: &[&str], statement: &'a str) -> Option<&'a str> {
+    let rest = starts.iter().find_map(|start| statement.strip_prefix(start))?;
     let mut is_quoted = false;
     let ends_name = |letter| {
         is_quoted ^= letter == '"';

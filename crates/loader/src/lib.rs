@@ -8,14 +8,17 @@ mod backup;
 mod connection;
 mod definitions;
 mod export;
+mod increments;
 mod load;
 mod manifest;
 mod on_nodes;
+mod only;
 mod output;
 mod partitions;
 mod restore;
 mod rights;
 mod rows;
+mod saved_rows;
 mod send;
 mod skew;
 

@@ -123,7 +123,13 @@ impl Load {
             return Ok(rows);
         }
         let progress = byte_bar(format!("loading {name}"), bytes);
-        let sender = Sender { table, options: self.options.clone(), jobs: self.jobs.into(), progress };
+        let sender = Sender {
+            table,
+            options: self.options.clone(),
+            jobs: self.jobs.into(),
+            progress,
+            skipped: Default::default(),
+        };
         sender.send(connection, files).await
     }
 

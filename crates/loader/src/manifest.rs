@@ -9,7 +9,7 @@ use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{byte_bar, output::SavedFile, rights::SavedRights};
+use crate::{byte_bar, output::SavedFile, rights::SavedRights, saved_rows::Earlier};
 
 const MANIFEST: &str = "manifest.json";
 
@@ -48,9 +48,16 @@ pub struct SavedTable {
     pub rows: u64,
     pub folder: String,
     pub files: Vec<SavedFile>,
+    /// In an increment, `files` has only the rows that this lacks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub earlier: Option<Earlier>,
 }
 
 impl Manifest {
+    pub async fn is_in(folder: &Location) -> Result<bool> {
+        Ok(folder.join(MANIFEST)?.file().await?.is_some())
+    }
+
     pub async fn read(root: &Location) -> Result<Self> {
         let file = root.join(MANIFEST)?.file().await?;
         let file =
@@ -111,7 +118,13 @@ impl Manifest {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.tables.iter().flat_map(|table| &table.files).map(|file| file.bytes).sum()
+        self.tables.iter().flat_map(SavedTable::all_files).map(|file| file.bytes).sum()
+    }
+
+    /// Of the files that are not taken over from earlier snapshots.
+    pub fn own_bytes(&self) -> u64 {
+        let gone = self.tables.iter().flat_map(|table| &table.earlier).flat_map(|earlier| &earlier.gone);
+        self.tables.iter().flat_map(|table| &table.files).chain(gone).map(|file| file.bytes).sum()
     }
 
     pub fn summary(&self) -> String {
@@ -124,6 +137,12 @@ impl Manifest {
 impl SavedTable {
     pub fn full_name(&self) -> FullName {
         FullName::new(&self.schema, &self.name)
+    }
+
+    /// The earlier ones first. Each is named by its path below the backup's root.
+    pub fn all_files(&self) -> impl Iterator<Item = SavedFile> {
+        let own = self.files.iter().map(|it| SavedFile { name: format!("{}/{}", self.folder, it.name), ..it.clone() });
+        self.earlier.iter().flat_map(|earlier| earlier.files.iter().cloned()).chain(own)
     }
 }
 
@@ -151,9 +170,10 @@ pub async fn check_if_saved(files: &[(File, files::Format)]) -> Result<()> {
             Entry::Vacant(unknown) => unknown.insert(Manifest::find(&root).await?),
         };
         let folder_name = name_of(&folder);
-        let Some(table) = manifest.iter().flat_map(|it| &it.tables).find(|table| table.folder == folder_name) else {
-            continue;
-        };
+        let is_here = |table: &&SavedTable| table.folder.rsplit('/').next() == Some(&folder_name);
+        let Some(table) = manifest.iter().flat_map(|it| &it.tables).find(is_here) else { continue };
+        let only = "Use restore --only";
+        ensure!(table.earlier.is_none(), "{folder} has only the rows that were new in an incremental backup. {only}");
         let progress = byte_bar("checking".into(), files.values().map(|file| file.bytes).sum());
         for (name, file) in &files {
             let saved = table.files.iter().find(|saved| saved.name == *name);

@@ -34,7 +34,7 @@ pub struct Output {
     pub saved: Vec<SavedFile>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct SavedFile {
     pub name: String,
     pub bytes: u64,
@@ -56,12 +56,29 @@ impl Output {
 
     /// Even no rows make a file, which has the columns.
     pub async fn write(&mut self, connection: &Connection, rows: &Rows, progress: &ProgressBar) -> Result<()> {
+        self.write_some(connection, rows, progress, Ok).await
+    }
+
+    /// Writes those rows of each batch that `choose` gives.
+    pub async fn write_some(
+        &mut self,
+        connection: &Connection,
+        rows: &Rows,
+        progress: &ProgressBar,
+        mut choose: impl FnMut(RecordBatch) -> Result<RecordBatch>,
+    ) -> Result<()> {
         let (mut count, mut encoding) = (0, VecDeque::new());
         let (mut group, mut group_rows, mut group_bytes) = (Vec::new(), 0, 0);
         let jobs = usize::from(default_jobs());
         self.begin_file().await?;
         let take = async |batch: RecordBatch| {
-            count += batch.num_rows() as u64;
+            let all_rows = batch.num_rows() as u64;
+            let batch = choose(batch)?;
+            count += all_rows;
+            progress.inc(all_rows - batch.num_rows() as u64);
+            if batch.num_rows() == 0 {
+                return Ok(());
+            }
             group_rows += batch.num_rows() as u64;
             group_bytes += batch.get_array_memory_size();
             group.push(batch);

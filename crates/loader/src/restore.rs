@@ -19,10 +19,12 @@ use crate::{
     connection::{Connection, Relation, refusal},
     default_jobs,
     definitions::{self, Without, cannot_restore},
+    increments::Increments,
     manifest::{Manifest, SavedTable},
-    on_nodes,
+    on_nodes, only,
     output::SavedFile,
     partitions::LeftOutRows,
+    rows::Objects,
     send::Sender,
 };
 
@@ -49,6 +51,12 @@ pub struct Restore {
     /// Read the files here, even if the nodes could do so themselves
     #[arg(long)]
     through_client: bool,
+    /// Restore the snapshot that was taken at exactly this time, and not the last one
+    #[arg(long, value_name = "TIME")]
+    at: Option<String>,
+    /// Restore only this table, named as in SQL, and no view or role. It may be given many times
+    #[arg(long, value_name = "TABLE")]
+    only: Vec<String>,
     #[command(flatten)]
     without: Without,
     #[command(flatten)]
@@ -59,7 +67,10 @@ impl Restore {
     #[tokio::main]
     pub async fn run(self) -> Result<()> {
         let root = Location::parse(&self.source)?;
-        let mut manifest = Manifest::read(&root).await?;
+        let mut manifest = Increments::list(&root).await?.chosen(self.at.as_deref()).await?;
+        if !self.only.is_empty() {
+            only::keep(&mut manifest, &self.only)?;
+        }
         let left_out = self.without.apply(&mut manifest)?;
         for statement in &manifest.broken_views {
             let warning = "this view was broken when the backup was made, and is left out";
@@ -71,8 +82,10 @@ impl Restore {
             return Ok(());
         }
         let connection = self.address.connect().await?;
-        let first =
-            manifest.tables.first().and_then(|table| Some(format!("{}/{}", table.folder, table.files.first()?.name)));
+        if !self.only.is_empty() {
+            only::leave_out_present(&mut manifest, &Objects::list(&connection).await?.names);
+        }
+        let first = manifest.tables.first().and_then(|table| Some(table.all_files().next()?.name));
         let on_nodes = match first.filter(|_| !self.through_client) {
             Some(path) if let Ok(Some(file)) = root.join(&path)?.file().await => {
                 on_nodes::can_restore(&connection, &(file, Format::Parquet)).await.context("nothing was restored")?
@@ -107,33 +120,46 @@ impl Restore {
         }
         let (tables, files) = (definitions::check(manifest)?, checked_files(root, manifest).await?);
         let progress = byte_bar("reading".into(), manifest.bytes());
-        for ((saved, table), files) in manifest.tables.iter().zip(tables).zip(files) {
+        for ((saved, table), (files, skipped)) in manifest.tables.iter().zip(tables).zip(files) {
             let mut columns = table.visible_columns();
             // A restore sends labels as text too.
             for TableColumn { ty, .. } in columns.iter_mut().filter(|it| it.enum_origin().is_some()) {
                 *ty = Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
             }
-            let rows = sender(table.full_name(), columns, &progress).count(files).await;
+            let rows = Sender { skipped, ..sender(table.full_name(), columns, &progress) }.count(files).await;
             rows.and_then(|rows| check_count(saved, rows)).with_context(|| cannot_restore(&saved.statement))?;
         }
         Ok(())
     }
 }
 
+/// A table's files, and the positions of the rows in them that it does not have.
+type Checked = (Vec<(File, Format)>, Arc<[u64]>);
+
 /// Those of each table.
-async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Vec<(File, Format)>>> {
-    let progress = &byte_bar("checking".into(), manifest.bytes());
-    let check = async |table: &SavedTable, saved: &SavedFile| {
-        let location = root.join(&table.folder)?.join(&saved.name)?;
+async fn checked_files(root: &Location, manifest: &Manifest) -> Result<Vec<Checked>> {
+    let (progress, mut all) = (&byte_bar("checking".into(), manifest.bytes()), Vec::new());
+    for table in &manifest.tables {
+        let check = async {
+            let gone = if let Some(earlier) = &table.earlier { earlier.read_gone(root).await? } else { Arc::default() };
+            anyhow::Ok((checked_files_of(root, table, progress).await?, gone))
+        };
+        all.push(check.await.with_context(|| cannot_restore(&table.statement))?);
+    }
+    Ok(all)
+}
+
+pub async fn checked_files_of(
+    root: &Location,
+    table: &SavedTable,
+    progress: &ProgressBar,
+) -> Result<Vec<(File, Format)>> {
+    let check = async |saved: SavedFile| {
+        let location = root.join(&saved.name)?;
         let file = location.file().await?.with_context(|| format!("{location} is missing"))?;
         saved.check(&file, progress).await.map(|()| (file, Format::Parquet))
     };
-    let mut all = Vec::new();
-    for table in &manifest.tables {
-        let files = stream::iter(&table.files).map(|saved| check(table, saved)).buffered(FILES_CHECKED_AT_ONCE);
-        all.push(files.try_collect().await.with_context(|| cannot_restore(&table.statement))?);
-    }
-    Ok(all)
+    stream::iter(table.all_files()).map(check).buffered(FILES_CHECKED_AT_ONCE).try_collect().await
 }
 
 /// All is created first, so that a name that is taken shows at once.
@@ -203,7 +229,7 @@ async fn begin_and_create<'a>(
 async fn fill(
     connection: &Connection,
     saved: &SavedTable,
-    files: Vec<(File, Format)>,
+    (files, skipped): Checked,
     on_nodes: bool,
     progress: &ProgressBar,
 ) -> Result<()> {
@@ -211,19 +237,25 @@ async fn fill(
         return check_count(saved, 0);
     }
     let (name, quoted) = (saved.full_name(), sql::quote_full_name(&saved.full_name()));
-    if on_nodes {
+    if on_nodes && skipped.is_empty() {
         on_nodes::restore(connection, &quoted, &files, progress).await?;
     } else {
         let columns = connection.columns(&format!("SELECT * FROM {quoted}")).await?;
-        sender(name, columns, progress).send(connection, files).await?;
+        Sender { skipped, ..sender(name, columns, progress) }.send(connection, files).await?;
     }
     check_count(saved, connection.value(&format!("SELECT count(*) FROM {quoted}")).await?.parse()?)
 }
 
-fn sender(name: FullName, columns: Vec<TableColumn>, progress: &ProgressBar) -> Sender {
+pub fn sender(name: FullName, columns: Vec<TableColumn>, progress: &ProgressBar) -> Sender {
     let table = Relation { name, columns, defaulted: Vec::new() };
     let options = ReadOptions { plain_files: true, ..ReadOptions::default() };
-    Sender { table: Arc::new(table), options, jobs: default_jobs().into(), progress: progress.clone() }
+    Sender {
+        table: Arc::new(table),
+        options,
+        jobs: default_jobs().into(),
+        progress: progress.clone(),
+        skipped: Arc::default(),
+    }
 }
 
 fn check_count(saved: &SavedTable, rows: u64) -> Result<()> {

@@ -54,6 +54,10 @@ impl SavedRights {
         self.roles.iter().any(|role| !role.verifier.is_empty())
     }
 
+    pub fn forget_roles(&mut self) {
+        self.roles.clear();
+    }
+
     pub fn check(&self) -> Result<()> {
         let of_roles = self.roles.iter().flat_map(|role| [&role.statement, &role.later_statements]);
         let mut all = of_roles.chain(self.objects.iter().map(|object| &object.statements));

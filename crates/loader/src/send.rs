@@ -1,10 +1,13 @@
 //! Files into a table. Several threads read ahead, others convert, and one COPY takes the rows in the files' order.
 //! So rows that lay together stay together, and the first bad row is the one that is named.
 
-use std::{pin::pin, sync::Arc};
+use std::{ops::Range, pin::pin, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::RecordBatch;
+use arrow::{
+    array::{BooleanArray, RecordBatch},
+    compute::filter,
+};
 use bytes::Bytes;
 use expression::{ColumnWriter, TimeZone};
 use files::{File, Format, OpenFile, Piece, ReadOptions, Rows, Span};
@@ -67,6 +70,8 @@ pub struct Sender {
     pub options: ReadOptions,
     pub jobs: usize,
     pub progress: ProgressBar,
+    /// The positions of the rows to leave out, in order. They are counted through all files, which must be Parquet.
+    pub skipped: Arc<[u64]>,
 }
 
 impl Sender {
@@ -114,6 +119,24 @@ impl Sender {
         starting.await?.map(|()| rows)
     }
 
+    /// Shows `visit` each row in COPY's binary format, in order.
+    pub async fn each_tuple(self, files: Vec<(File, Format)>, mut visit: impl FnMut(&[u8])) -> Result<()> {
+        let (pieces, starting) = self.convert(files, CopyFormat::Binary);
+        let mut pieces = pin!(pieces);
+        while let Some(Converted { columns, tuples, .. }) = pieces.try_next().await? {
+            let mut rest = &tuples[..];
+            while !rest.is_empty() {
+                // The number of its fields, and then each with its length, which is -1 for NULL.
+                let length =
+                    |at: usize| rest[at..].first_chunk().map_or(0, |&it| i32::from_be_bytes(it).max(0) as usize);
+                let (tuple, later) = rest.split_at(columns.iter().fold(2, |at, _| at + 4 + length(at)));
+                visit(tuple);
+                rest = later;
+            }
+        }
+        starting.await?
+    }
+
     /// The pieces end early if the task fails.
     fn convert(
         self,
@@ -143,7 +166,7 @@ impl Sender {
         };
         let (mut files, room) =
             (stream::iter(files).map(open).buffered(FILES_AHEAD), Semaphore::new(ROW_GROUPS_MIB as usize));
-        let room = Arc::new(room);
+        let (room, mut rows_before) = (Arc::new(room), 0);
         while let Some(opened) = files.try_next().await? {
             let Some((file, pieces)) = opened else { continue };
             // A column that the file lacks is left out if it has a default. Else it is NULL, so that files with different
@@ -159,12 +182,16 @@ impl Sender {
                 let mib = group.bytes.saturating_add(group.plain_bytes).div_ceil(1 << 20).min(ROW_GROUPS_MIB.into());
                 let held = room.clone().acquire_many_owned(mib as u32).await?;
                 let (file, sent, progress) = (file.clone(), sent.clone(), self.progress.clone());
+                let (skipped, mut position) = (self.skipped.clone(), rows_before);
+                rows_before += group.rows;
                 let read = move |work: &Work| {
                     let (_held, bytes, all_rows) = (held, group.bytes, group.rows.max(1));
                     file.decode(Piece::Group(group), BUFFER_BYTES)?.try_for_each(|rows| {
                         let (rows, sent) = (rows?, sent.clone());
                         progress.inc(bytes * rows.span.rows as u64 / all_rows);
-                        hand_on(work, move || convert(rows, sent))
+                        let kept = unless_skipped(position..position + rows.span.rows as u64, &skipped);
+                        position += rows.span.rows as u64;
+                        hand_on(work, move || convert(rows, sent, kept))
                     })
                 };
                 start(&readers, read).await?;
@@ -183,12 +210,25 @@ fn read_lines(
 ) -> Result<()> {
     blocks.try_for_each(|block| {
         let (block, file, sent) = (block?, file.clone(), sent.clone());
-        hand_on(work, move || convert(file.decode(block, BUFFER_BYTES)?.next().context("a block is one batch")??, sent))
+        hand_on(work, move || {
+            convert(file.decode(block, BUFFER_BYTES)?.next().context("a block is one batch")??, sent, None)
+        })
     })
 }
 
-fn convert(rows: Rows, (columns, format): Sent) -> Result<Converted> {
-    let (arrays, mut tuples, mut firsts) = (rows.columns()?, Vec::new(), None);
+/// None if all are kept.
+fn unless_skipped(positions: Range<u64>, skipped: &[u64]) -> Option<BooleanArray> {
+    let [first, end] = [positions.start, positions.end].map(|bound| skipped.partition_point(|&it| it < bound));
+    let is_kept = |position| Some(skipped[first..end].binary_search(&position).is_err());
+    (first < end).then(|| positions.map(is_kept).collect())
+}
+
+fn convert(mut rows: Rows, (columns, format): Sent, kept: Option<BooleanArray>) -> Result<Converted> {
+    let (mut arrays, mut tuples, mut firsts) = (rows.columns()?, Vec::new(), None);
+    if let Some(kept) = kept {
+        arrays = arrays.iter().map(|array| filter(array, &kept)).collect::<Result<_, _>>()?;
+        rows.span.rows = kept.true_count();
+    }
     if format == CopyFormat::Columns {
         let types: Vec<_> = columns.iter().map(|&at| rows.type_of(at)).collect();
         let batch = RecordBatch::try_from_iter(columns.iter().map(|&at| ("", arrays[at].clone())))?;
@@ -276,7 +316,13 @@ mod tests {
 
         let columns = vec![TableColumn { name: "a".into(), ty: Type::Text, not_null: false }];
         let table = Arc::new(Relation { name: FullName::public("t"), columns, defaulted: Vec::new() });
-        let sender = Sender { table, options: ReadOptions::default(), jobs: 2, progress: ProgressBar::hidden() };
+        let sender = Sender {
+            table,
+            options: ReadOptions::default(),
+            jobs: 2,
+            progress: ProgressBar::hidden(),
+            skipped: Arc::default(),
+        };
         let file = Location::parse(path.to_str().unwrap()).unwrap().file().await.unwrap().unwrap();
         assert_eq!(sender.count(vec![(file, Format::Parquet)]).await.unwrap(), rows as u64);
     }

@@ -84,14 +84,20 @@ impl Shards {
 
     /// Past states may take as much of a disk as is still free. So they have gone by the time that it is full.
     pub(crate) async fn keep_room(&self) -> Infallible {
-        let mut counted: Option<Counted> = None;
+        let (mut counted, mut has_had_history) = (None::<Counted>, false);
         loop {
             let has_history = self.0.catalog.latest().has_past_states();
             sleep(if has_history { LOOK_AT_DISK_EVERY } else { LOOK_EVERY }).await;
+            has_had_history |= has_history;
+            if !has_had_history {
+                continue;
+            }
             let disk = self.0.disk.clone();
             let Ok(Ok(space)) = memory::spawn_blocking(TheNode, move || disk.space()).await else { continue };
+            // A quota does not show in the free space.
+            let room_bytes = if self.0.room.is_refusing() { 0 } else { space.room_bytes() };
             // Until then, nothing on the disk can take more than is free.
-            if space.room_bytes() >= space.total_bytes / 2 {
+            if room_bytes >= space.total_bytes / 2 {
                 continue;
             }
             self.0.catalog.let_go_of_dropped_states();
@@ -102,7 +108,7 @@ impl Shards {
             }
             let now = counted.insert(self.count(&latest, earlier).await);
             let bytes = |state| now.bytes.get(&state).copied().unwrap_or(0);
-            let given_up = beyond(&now.states, space.room_bytes(), bytes);
+            let given_up = beyond(&now.states, room_bytes, bytes);
             if !given_up.is_empty() {
                 tracing::warn!(states = given_up.len(), "past states are given up, since the disk needs their room");
                 self.drop_states(&latest, given_up).await;

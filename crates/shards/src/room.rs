@@ -26,6 +26,7 @@ const INLINING_MARGIN_BYTES: u64 = 64 << 20;
 pub(crate) struct Room {
     is_full: AtomicBool,
     is_nearly_full: AtomicBool,
+    is_refusing: AtomicBool,
     /// The bytes that were last found not to fit, and when.
     shortage: Mutex<Option<(u64, Instant)>>,
 }
@@ -36,10 +37,16 @@ impl Room {
         *self.shortage.lock() = Some((bytes, Instant::now()));
     }
 
+    /// Whether the last probe found no room for a single byte.
+    pub fn is_refusing(&self) -> bool {
+        self.is_refusing.load(Relaxed)
+    }
+
     /// After each probe of the disk. It blocks.
     pub fn probed(&self, disk: &Disk, had_no_room: bool) {
         let shortage = self.shortage.lock().filter(|(_, since)| since.elapsed() < SHORTAGE_REMEMBERED);
         let is_short = shortage.is_some_and(|(bytes, _)| disk.check_room(bytes).is_err());
+        self.is_refusing.store(had_no_room, Relaxed);
         self.is_full.store(had_no_room || is_short, Relaxed);
         self.is_nearly_full.store(had_no_room || disk.check_room(INLINING_MARGIN_BYTES).is_err(), Relaxed);
     }

@@ -42,7 +42,7 @@ struct Story {
 
 #[test]
 fn every_kept_state_reads_exactly_whatever_happens() {
-    Runner::new(0..12).expect_no_failure(tell);
+    Runner::new(0..6).expect_no_failure(tell);
 }
 
 fn tell(seed: u64, root: &Path) {

@@ -166,6 +166,7 @@ impl Mirror {
             gc_watermark: self.records.gc_watermark,
             readable: self.readable.clone(),
             let_go_through: self.let_go_through,
+            unfollowed: self.unfollowed.clone(),
             intents,
             replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
@@ -201,6 +202,8 @@ pub struct Needed {
     gc_watermark: Version,
     readable: Readable,
     let_go_through: Version,
+    /// The store has their listings until the next update, but no longer hears of their removal.
+    unfollowed: Vec<ManifestId>,
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
@@ -227,6 +230,7 @@ impl Needed {
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
         let prefix = Space::File.key(id.numbers());
         let files = or_stop(self.rows.scan::<IndexedFile>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
+        let files = files.filter(|it| !self.unfollowed.contains(&it.manifest));
         let is_seen = |it: &IndexedFile, removed| {
             let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, it.table));
             removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed)) && !is_let_go()
