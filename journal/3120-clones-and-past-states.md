@@ -46,3 +46,16 @@ If two states claim one time, the query is refused.
 
 A fixed share of the disk would refuse to keep a dropped table that is a third of it, on a disk that is otherwise empty. The rule is instead that history may take as much as is still free.
 We also considered retrying a write that met a full disk, after giving history up. The files of its first attempt stay until its transaction ends, so the second would need twice the room.
+
+## What it costs under small commits
+
+Three nodes held a table of 500,000 rows, in 49.4 MB with all replicas. It got 2,800 commits of one row, half of them updates of uneven keys. Those alone kept no state.
+Seven renames of a column stood in for seven of the hourly states. There was one run of each, side by side on a crowded machine.
+
+| | Files afterwards | CPU for each commit, with all upkeep |
+|---|---|---|
+| `--history 0` | 49.8 MB | 8.0 ms |
+| With seven states | 50.8 MB | 8.2 ms |
+
+So a state cost about 0.15 MB: the flushed and merged files of the latest commits. The large files were shared throughout. A table whose large files are all rewritten within each hour would cost its whole size for each state.
+A clone of the table took 25 ms and no byte. The time for a table of 100,000 segments was not measured.
