@@ -115,7 +115,7 @@ async fn todays_rights_and_policies_hold_for_every_past() {
     admin.run("DROP TABLE pay").await;
     admin.run("DROP ROLE eve").await;
     ann.run("CREATE TABLE pay (id int)").await;
-    assert_eq!([ann.state(&last).await, ann.state(&clone).await], ["42501", "42501"]);
+    assert_eq!([ann.state(&last).await, ann.state(&clone).await], ["42501", "0A000"]);
     ann.run("DROP TABLE pay PURGE").await;
     assert_eq!([ann.state("UNDROP TABLE pay").await, ann.row(listed).await], ["42501", "0"]);
 

@@ -181,12 +181,7 @@ impl Backup {
                     .write_some(connection, &rows, &progress, |it| known.new_among(it))
                     .await
                     .with_context(unsaved)?;
-                let has_new_rows = known.new_rows > 0;
                 saved.earlier = known.finish(root, format!("{}.gone", saved.folder), made).await?;
-                if !has_new_rows {
-                    outputs.pop().expect("one was just added").remove().await;
-                    continue;
-                }
             } else {
                 output.write(connection, &rows, &progress).await.with_context(unsaved)?;
             }

@@ -56,10 +56,11 @@ impl Output {
 
     /// Even no rows make a file, which has the columns.
     pub async fn write(&mut self, connection: &Connection, rows: &Rows, progress: &ProgressBar) -> Result<()> {
+        self.begin_file().await?;
         self.write_some(connection, rows, progress, Ok).await
     }
 
-    /// Writes those rows of each batch that `choose` gives.
+    /// Writes those rows of each batch that `choose` gives, and no file if there are none.
     pub async fn write_some(
         &mut self,
         connection: &Connection,
@@ -70,7 +71,6 @@ impl Output {
         let (mut count, mut encoding) = (0, VecDeque::new());
         let (mut group, mut group_rows, mut group_bytes) = (Vec::new(), 0, 0);
         let jobs = usize::from(default_jobs());
-        self.begin_file().await?;
         let take = async |batch: RecordBatch| {
             let all_rows = batch.num_rows() as u64;
             let batch = choose(batch)?;

@@ -62,7 +62,6 @@ pub struct SavedRows {
     /// In the order of their digests. Among equal ones, those that are matched come first.
     rows: Vec<(Digest, u32)>,
     columns: Vec<TableColumn>,
-    pub new_rows: u64,
 }
 
 impl SavedRows {
@@ -78,7 +77,7 @@ impl SavedRows {
         let sender = sender(table.full_name(), columns.into(), &ProgressBar::hidden());
         sender.each_tuple(files, |tuple| rows.push((digest(tuple), rows.len() as u32))).await?;
         rows.sort_unstable();
-        Ok(Some(Self { files: table.all_files().collect(), rows, columns: columns.into(), new_rows: 0 }))
+        Ok(Some(Self { files: table.all_files().collect(), rows, columns: columns.into() }))
     }
 
     /// Those of the table's rows that no saved row is left for.
@@ -93,9 +92,7 @@ impl SavedRows {
             let saved = self.rows.get_mut(at).filter(|(saved, _)| *saved == own);
             Some(saved.map(|(_, position)| *position = MATCHED).is_none())
         };
-        let new = filter_record_batch(&batch, &BooleanArray::from_iter((0..batch.num_rows()).map(is_new)))?;
-        self.new_rows += new.num_rows() as u64;
-        Ok(new)
+        Ok(filter_record_batch(&batch, &BooleanArray::from_iter((0..batch.num_rows()).map(is_new)))?)
     }
 
     /// After all of the table's rows. It writes the list of those that are gone to `path`, and adds that to `made`.
