@@ -34,8 +34,6 @@ struct File {
 #[derive(Serialize, Deserialize)]
 struct IndexedFile {
     file: File,
-    manifest: ManifestId,
-    table: TableId,
     added: Version,
     /// A commit is compared with all deletions since its snapshot, also those that no snapshot sees any more.
     is_vector: bool,
@@ -49,10 +47,7 @@ pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing)
     }
     let is_vector = listing.segment.kind == SegmentKind::Deletions;
     let file = File { shard, removed: listing.removed };
-    rows.write(
-        &file_key(id, manifest, table),
-        &IndexedFile { file, manifest, table, added: listing.added, is_vector },
-    )?;
+    rows.write(&file_key(id, manifest, table), &IndexedFile { file, added: listing.added, is_vector })?;
     match listing.removed {
         Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
         None if holders.iter().any(|holder| holder.node == me) => {}
@@ -71,6 +66,17 @@ pub fn unindex(rows: &mut Rows, manifest: ManifestId, listing: &Listing) -> io::
 /// Clones list one file under several tables, and each listing keeps it.
 fn file_key(id: SegmentId, manifest: ManifestId, table: TableId) -> Vec<u8> {
     Space::File.key(id.numbers().into_iter().chain([manifest.number(), table.0.into()]))
+}
+
+/// All that list the file, each with its manifest and its table.
+fn indexed(rows: &FrozenRows, id: SegmentId) -> impl Iterator<Item = (ManifestId, TableId, IndexedFile)> {
+    let prefix = Space::File.key(id.numbers());
+    or_stop(rows.scan(prefix.clone(), &prefix)).map(move |row| {
+        let (key, file) = or_stop(row);
+        let [manifest, table] = [0, 1].map(|at| u64::from_be_bytes(key[prefix.len()..].as_chunks::<8>().0[at]));
+        let manifest = u32::try_from(manifest).map_or(ManifestId::Replicated, |it| ManifestId::Shard(ShardId(it)));
+        (manifest, TableId(table as u32), file)
+    })
 }
 
 fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
@@ -108,11 +114,10 @@ impl Mirror {
     pub fn listings_of(&self, id: SegmentId, shard: ShardId) -> impl FnOnce() -> Vec<Segment> + use<> {
         let (store, version) = (self.store.clone(), self.version());
         move || {
-            let find = |rows: &FrozenRows, it: IndexedFile| match it.file.shard == shard && it.file.removed.is_none() {
-                true => manifests::find(rows, it.manifest, it.table, id),
-                false => Ok(None),
-            };
-            let listings = in_batches(store, Space::File.key(id.numbers()), find).flatten();
+            let rows = store.rows();
+            let present = indexed(&rows, id).filter(|(.., it)| it.file.shard == shard && it.file.removed.is_none());
+            let listings =
+                present.filter_map(|(manifest, table, _)| or_stop(manifests::find(&*rows, manifest, table, id)));
             listings.filter(|listing| listing.added <= version).map(|listing| listing.segment).collect()
         }
     }
@@ -240,13 +245,13 @@ impl Needed {
 
     /// After a split, older snapshots list the segment under the shard that was split.
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
-        let prefix = Space::File.key(id.numbers());
-        let files = or_stop(self.rows.scan::<IndexedFile>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
-        let files = files.filter(|it| !self.unfollowed.contains(&it.manifest));
-        let is_seen = |it: &IndexedFile, removed| {
-            let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, it.table));
+        let is_seen = |table, it: &IndexedFile, removed| {
+            let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, table));
             removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed)) && !is_let_go()
         };
-        files.filter(move |it| it.file.removed.is_none_or(|removed| is_seen(it, removed))).map(|it| it.file.shard)
+        let files = indexed(&self.rows, id).filter(|(manifest, ..)| !self.unfollowed.contains(manifest));
+        files
+            .filter(move |(_, table, it)| it.file.removed.is_none_or(|removed| is_seen(*table, it, removed)))
+            .map(|(.., it)| it.file.shard)
     }
 }
