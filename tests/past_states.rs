@@ -124,6 +124,28 @@ async fn todays_rights_and_policies_hold_for_every_past() {
     assert_eq!([ann.row("SELECT sum(amount) FROM pay").await, admin.row(&read).await], ["1", "100"]);
 }
 
+#[tokio::test]
+async fn a_role_that_gives_up_what_it_owns_gives_up_its_dropped_tables_too() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE heir; GRANT CREATE ON SCHEMA public TO ann").await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    ann.run("CREATE TABLE handed AS SELECT 1 AS k").await;
+    let first = as_of_now(&admin).await;
+    ann.run("DROP TABLE handed").await;
+    admin.run("REASSIGN OWNED BY ann TO heir; CREATE TABLE granted (k int); GRANT SELECT ON granted TO ann").await;
+    ann.run("CREATE TABLE left_over AS SELECT 2 AS k").await;
+    let second = as_of_now(&admin).await;
+    admin.run("DROP TABLE granted").await;
+    admin.run("DROP OWNED BY ann").await;
+    assert_eq!(ann.state(&format!("SELECT * FROM handed {first}")).await, "42501");
+    assert_eq!(ann.state(&format!("SELECT * FROM left_over {second}")).await, "42501");
+    ann.run("DROP TABLE IF EXISTS handed, left_over PURGE").await;
+    admin.run("UNDROP TABLE handed; UNDROP TABLE left_over; UNDROP TABLE granted").await;
+    assert_eq!(admin.row("SELECT tableowner FROM pg_tables WHERE tablename = 'handed'").await, "heir");
+    assert_eq!(ann.state("SELECT * FROM granted").await, "42501");
+}
+
 /// The disks have a reserve of 100 MiB, and the test says how much is free beyond that.
 #[cfg(target_os = "linux")]
 #[tokio::test]

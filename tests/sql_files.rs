@@ -20,6 +20,8 @@ use tokio_postgres::{Error, SimpleQueryMessage};
 
 use crate::harness::{Client, Cluster, patiently};
 
+const WITH_HISTORY: &str = "--memory 256MiB --threads 2 --history 86400";
+
 const STRATEGIES: [&str; 3] = ["auto", "broadcast", "shuffle"];
 
 #[tokio::test]
@@ -64,7 +66,7 @@ async fn in_steps_and_waves() {
     }
     let mut failures = Vec::new();
     for file in &files() {
-        let cluster = Cluster::on_files(4).await;
+        let cluster = Cluster::on_files_with(4, WITH_HISTORY).await;
         let options = "-c%20shardline.keep_work%3Dalways%20-c%20shardline.without%3Dreplica_groups";
         let dsn = format!("{}?options={options}", cluster.node(4).dsn);
         let outcome = Runner::new(|| Database::connect(&dsn, "shardline")).run_file_async(file).await;
@@ -81,8 +83,11 @@ async fn on_cluster(nodes: usize) {
     for file in &files() {
         let runs = STRATEGIES.map(async |strategy| {
             // Nearly all of their tables are small enough to be inlined, and segments must give the same answers.
-            let cluster =
-                if strategy == "shuffle" { Cluster::on_files(nodes).await } else { Cluster::start(nodes).await };
+            let cluster = if strategy == "shuffle" {
+                Cluster::on_files_with(nodes, WITH_HISTORY).await
+            } else {
+                Cluster::start(nodes).await
+            };
             let dsn = format!("{}?options=-c%20shardline.join_strategy%3D{strategy}", cluster.node(nodes).dsn);
             let outcome = Runner::new(|| Database::connect(&dsn, "shardline")).run_file_async(file).await;
             outcome.err().map(|error| format!("{nodes} nodes, join_strategy {strategy}: {}", error.display(false)))

@@ -51,6 +51,14 @@ pub fn changes(
     if let Some(kind) = kind.filter(|_| !snapshot.is_staged()) {
         handover::check(kind, &Vec::from_iter(changes.iter().map(|it| it.1.clone())), snapshot, &identity.actor)?;
     }
+    let (roles, heir) = match command {
+        AclCommand::ReassignOwned { from, to } => (from, Some(identity.standing_for(std::slice::from_ref(to))?[0])),
+        AclCommand::DropOwned { roles, .. } => (roles, None),
+        _ => return Ok(changes),
+    };
+    if snapshot.cluster_version() >= model::ClusterVersion::V8 && !snapshot.is_staged() {
+        changes.extend(identity.standing_for(roles)?.into_iter().map(|role| (None, Change::Disown { role, heir })));
+    }
     Ok(changes)
 }
 

@@ -170,6 +170,12 @@ pub enum Change {
     },
     /// Drops all past states of the table with this origin, and keeps the commit from making another.
     Purge(TableId),
+    /// Gives the role's dropped tables to `heir`, those of this commit too. Without one, they go to the cluster, and the role
+    /// also loses its grants on others' dropped tables.
+    Disown {
+        role: model::role::RoleId,
+        heir: Option<model::role::RoleId>,
+    },
 }
 
 impl Change {

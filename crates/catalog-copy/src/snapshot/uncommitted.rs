@@ -64,7 +64,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::KeepThreeHolders => {}
-            Change::HoldWriters { .. } | Change::Waited(_) | Change::Time(_) => {}
+            Change::HoldWriters { .. } | Change::Waited(_) | Change::Time(_) | Change::Disown { .. } => {}
             Change::Clone { source, table } => {
                 self.overlay.put(ObjectKey::Size(*table), Object::Size(self.size_of_segments(*source)));
                 if let Some(unflushed) = self.unflushed(*source) {

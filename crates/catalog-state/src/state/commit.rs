@@ -46,9 +46,10 @@ pub(super) struct Commit<'a> {
     /// As `Change::HoldWriters` and `Change::Waited` say.
     pub hold: Option<(TableId, u32)>,
     pub waited_millis: u32,
-    /// As `Change::Time` and `Change::Purge` say.
+    /// As `Change::Time`, `Change::Purge` and `Change::Disown` say.
     pub time: Option<i64>,
     pub purged: BTreeSet<TableId>,
+    pub disowned: Vec<super::history::Disowned>,
     /// What the sequences of its clones begin with, unless it sets them itself.
     inherited_counts: Vec<(model::CounterId, Change)>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
@@ -94,6 +95,7 @@ impl<'base> Commit<'base> {
             waited_millis: 0,
             time: None,
             purged: BTreeSet::new(),
+            disowned: Vec::new(),
             inherited_counts: Vec::new(),
             named,
             cleared,
@@ -270,6 +272,7 @@ impl<'base> Commit<'base> {
             Change::Waited(millis) => self.waited_millis = millis,
             Change::Time(micros) => self.time = Some(micros),
             Change::Clone { source, table } => self.clone_table(rows, source, table)?,
+            Change::Disown { role, heir } => self.disowned.push((role, heir)),
             Change::Purge(origin) => {
                 self.purged.insert(origin);
                 for state in self.objects(rows).past_states()?.into_iter().filter(|state| state.origin == origin) {

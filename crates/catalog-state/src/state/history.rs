@@ -8,7 +8,9 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use itertools::Itertools;
 use model::{
     CounterId, Properties, Table, TableId, Version,
+    acl::{Acl, AclItem},
     history::{Ending, PastState},
+    role::{CLUSTER, RoleId},
     temporary::is_temporary,
 };
 use serde::{Deserialize, Serialize};
@@ -97,7 +99,11 @@ pub(super) struct Plan {
     changed: Vec<(TableId, i64)>,
     /// Those whose states are kept, each with the time at which it began.
     kept: Vec<(TableId, Option<i64>, Ending)>,
+    disowned: Vec<Disowned>,
 }
+
+/// A role, and its heir.
+pub(super) type Disowned = (RoleId, Option<RoleId>);
 
 impl Plan {
     pub fn of(rows: &Rows, commit: &Commit) -> io::Result<Self> {
@@ -108,6 +114,7 @@ impl Plan {
         };
         // Nobody sees the tables of a stage before its last commit.
         let mut plan = Self { now: commit.time.filter(|_| commit.stage.is_none()).map(after_last), ..Self::default() };
+        plan.disowned.clone_from(&commit.disowned);
         for table in changed_tables(rows, commit)? {
             let Some(now) = plan.now else {
                 plan.changed.push((table, 0));
@@ -214,9 +221,54 @@ fn has_history(table: &Table) -> bool {
     properties.is_of_table() && properties.materialized.is_none() && schema != DERIVED_SCHEMA && !is_temporary(schema)
 }
 
+fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl {
+    let mut acl = acl.clone();
+    match heir {
+        Some(heir) if acl.owner == role => hand_over(&mut acl, heir),
+        Some(_) => {}
+        None if acl.owner == role => hand_over(&mut acl, CLUSTER),
+        None => acl.grants.iter_mut().for_each(|all| all.retain(|it| it.grantee != role && it.grantor != role)),
+    }
+    acl
+}
+
+fn hand_over(acl: &mut Acl, heir: RoleId) {
+    let old = std::mem::replace(&mut acl.owner, heir);
+    let new = |id| if id == old { heir } else { id };
+    if let Some(grants) = &mut acl.grants {
+        for item in std::mem::take(grants) {
+            AclItem { grantee: new(item.grantee), grantor: new(item.grantor), ..item }.add_to(grants);
+        }
+    }
+}
+
 impl State {
+    /// Publishes the versions that come before the commit's own.
+    pub(super) fn follow_plan(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
+        self.keep_states(rows, plan)?;
+        plan.disowned.iter().try_for_each(|&disowned| self.disown(rows, disowned))
+    }
+
+    /// It holds one definition in memory at a time.
+    fn disown(&mut self, rows: &mut Rows, (role, heir): Disowned) -> io::Result<()> {
+        let states = Overlay::default().over(rows, NEWEST).past_states()?;
+        for state in states.iter().filter(|state| state.ended_by == Ending::Drop) {
+            let (mut draft, key) = (Draft::default(), ObjectKey::PastDefinition(state.id));
+            let Some(mut table) = draft.objects.over(rows, NEWEST).get(&key)?.and_then(Object::into_table) else {
+                continue;
+            };
+            let (old, acl) = (table.properties.acl(), without_role(&table.properties.acl(), role, heir));
+            if acl != *old {
+                Arc::make_mut(&mut table).properties.acl = Some(acl.into());
+                draft.objects.put(key, Object::Table(table));
+                self.publish(rows, draft)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Publishes a version for each state that the commit is about to end.
-    pub(super) fn keep_states(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
+    fn keep_states(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
         let Some(until) = plan.now else { return Ok(()) };
         for &(table, from, ended_by) in &plan.kept {
             let Some(table) = Overlay::default().over(rows, NEWEST).table(table)? else { continue };

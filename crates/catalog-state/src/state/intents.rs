@@ -69,7 +69,7 @@ impl State {
             Ok(usage) => {
                 self.ledger.usage = usage;
                 let (history, start_over) = (super::history::Plan::of(rows, &check)?, check.start_over());
-                self.keep_states(rows, &history)?;
+                self.follow_plan(rows, &history)?;
                 let mut commit = start_over(&self.records);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
                 let write =
