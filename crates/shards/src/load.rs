@@ -34,7 +34,7 @@ pub(crate) struct Load<'a> {
     snapshot: &'a Arc<Snapshot>,
     pub table: Arc<Table>,
     pub origin: Origin,
-    intent: IntentId,
+    pub intent: IntentId,
     /// Where the ranges of hashes start that no segment may straddle: the shards, and the pieces of those being split.
     starts: Vec<u64>,
     pieces: BTreeMap<Slot, Piece>,
@@ -43,6 +43,8 @@ pub(crate) struct Load<'a> {
     segments: Vec<Segment>,
     dropped_rows: u64,
     statistics: Collector,
+    /// If not, whoever deals the rows out has sampled them.
+    draws_sample: bool,
     reservation: Reservation,
     /// It takes this much even when it is refused.
     least_bytes: usize,
@@ -72,6 +74,7 @@ impl<'a> Load<'a> {
             segments: Vec::new(),
             dropped_rows: 0,
             statistics: Collector::new(table.columns.iter().map(|column| column.ty), rand::random()),
+            draws_sample: true,
             reservation: account.reservation(),
             least_bytes: LEAST_MEMORY_BYTES,
         }
@@ -84,7 +87,11 @@ impl<'a> Load<'a> {
     }
 
     pub fn with_origin(self, origin: Origin) -> Self {
-        Self { origin, ..self }
+        Self { origin, draws_sample: origin == Origin::Query, ..self }
+    }
+
+    pub fn without_sample(self) -> Self {
+        Self { draws_sample: false, ..self }
     }
 
     /// Takes new rows, or changes.
@@ -117,7 +124,7 @@ impl<'a> Load<'a> {
 
     fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_rows(&self.table, batch)?;
-        count_rows(&mut self.statistics, batch, self.origin)
+        if self.draws_sample { self.statistics.add(batch) } else { self.statistics.add_to_sketches(batch) }
     }
 
     /// `batch` has the columns that a segment of this kind stores.
@@ -230,11 +237,11 @@ pub(crate) fn split_changes(table: &Table, batch: &RecordBatch) -> Result<(Recor
     if batch.num_columns() == width {
         return Ok((batch.clone(), None));
     }
-    let deleted = filter_record_batch(batch, &is_not_null(batch.column(width))?)?;
-    let hashes = Int64Array::from_iter_values(row_hashes(table, &deleted).into_iter().map(|hash| hash as i64));
-    let vector = vec![deleted.column(width).clone(), deleted.column(width + 1).clone(), Arc::new(hashes)];
+    let hashes = Int64Array::from_iter_values(row_hashes(table, batch).into_iter().map(|hash| hash as i64));
+    let vector = vec![batch.column(width).clone(), batch.column(width + 1).clone(), Arc::new(hashes)];
+    let vector = RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?;
     let rows = filter_record_batch(&batch.project(&Vec::from_iter(0..width))?, batch.column(width + 2).as_boolean())?;
-    Ok((rows, Some(RecordBatch::try_new(schema_of([Type::BigInt; 3]), vector)?)))
+    Ok((rows, Some(filter_record_batch(&vector, &is_not_null(batch.column(width))?)?)))
 }
 
 /// For `Written::dropped_rows`.
@@ -242,21 +249,18 @@ pub(crate) fn dropped_rows(table: &Table, batch: &RecordBatch) -> u64 {
     batch.columns().get(table.columns.len() + 2).map_or(0, |is_added| is_added.as_boolean().false_count() as u64)
 }
 
-pub(crate) fn count_rows(statistics: &mut Collector, batch: &RecordBatch, origin: Origin) -> Result<()> {
-    match origin {
-        Origin::Query => statistics.add(batch),
-        Origin::Client => statistics.add_to_sketches(batch),
-    }
-}
-
 pub(crate) fn check_rows(table: &Table, batch: &RecordBatch) -> Result<()> {
     check_not_null(table, batch)?;
-    expression::check_row_lengths(batch.columns())
+    // A dictionary has several rows for each entry, so it counts for more than its longest one.
+    if memory::batch_bytes(batch) <= expression::value_limit_bytes() {
+        return Ok(());
+    }
+    expression::check_row_lengths(model::form::flatten_batch(batch.clone()).columns())
 }
 
 fn check_not_null(table: &Table, batch: &RecordBatch) -> Result<()> {
     let mut columns = table.columns.iter().zip(batch.columns());
-    let Some((column, _)) = columns.find(|(column, values)| column.not_null && values.null_count() > 0) else {
+    let Some((column, _)) = columns.find(|(column, values)| column.not_null && values.logical_null_count() > 0) else {
         return Ok(());
     };
     let (column, table) = (&column.name, &table.name);
