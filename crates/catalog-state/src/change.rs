@@ -160,6 +160,7 @@ pub enum Change {
     },
     /// The writer has been held for this many milliseconds.
     Waited(u32),
+    Subscription(Box<crate::subscription::SubscriptionChange>),
     /// When the commit is made, in microseconds since 1970. Only a commit that has this keeps the states that it ends.
     Time(i64),
     /// Gives a table that the commit has just created the rows that `source` has now, and lets its sequences go on where

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use transport::{Service, Transport};
 
 use crate::{
-    History, OpenTransactions, Savings, Sessions, Viewer, Vitals,
+    Following, History, OpenTransactions, Savings, Sessions, Viewer, Vitals,
     entry::{EntryOfNode, EntryWithKeptWork},
     history::{coordinator_of, not_running},
     listing::{Chooser, Listed, Part, Wanted},
@@ -27,6 +27,8 @@ pub struct System {
     pub sessions: Arc<Sessions>,
     /// The adviser keeps it current, on the catalog's leader.
     pub savings: watch::Sender<Vec<Savings>>,
+    /// Likewise for those who apply the changes of subscriptions.
+    pub following: watch::Sender<Vec<Following>>,
     pub(crate) peers: Peers,
     pub(crate) limiter: Arc<RequestLimiter>,
     pub(crate) kept_names: sql::KeptNames,
@@ -43,19 +45,21 @@ impl System {
         limiter: Arc<RequestLimiter>,
     ) -> Self {
         let (history, transactions) = (History::new(catalog.me()), Arc::<OpenTransactions>::default());
+        let following = watch::Sender::default();
         let (savings, sessions) = (watch::Sender::default(), Arc::<Sessions>::default());
         serve(
             &transport,
             (history.clone(), transactions.clone(), sessions.clone()),
             catalog.clone(),
             governor,
-            savings.subscribe(),
+            (savings.subscribe(), following.subscribe()),
         );
         Self {
             history,
             transactions,
             sessions,
             savings,
+            following,
             peers: Peers(transport),
             limiter,
             kept_names: Default::default(),
@@ -124,12 +128,12 @@ fn serve(
     (history, transactions, sessions): (Arc<History>, Arc<OpenTransactions>, Arc<Sessions>),
     catalog: Catalog,
     governor: Arc<Governor>,
-    savings: watch::Receiver<Vec<Savings>>,
+    of_leader: (watch::Receiver<Vec<Savings>>, watch::Receiver<Vec<Following>>),
 ) {
     transport.serve_calls(Service::History, move |_, question| {
         let (history, transactions, catalog, governor) =
             (history.clone(), transactions.clone(), catalog.clone(), governor.clone());
-        let (savings, sessions) = (savings.clone(), sessions.clone());
+        let ((savings, following), sessions) = (of_leader.clone(), sessions.clone());
         async move {
             match question {
                 Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
@@ -159,6 +163,7 @@ fn serve(
                 }
                 Question::RowsIn(shards) => Ok(model::encode(&skew::rows_in(&catalog, &shards))),
                 Question::Savings => Ok(model::encode(&*savings.borrow())),
+                Question::Following => Ok(model::encode(&*following.borrow())),
                 Question::Vitals => Ok(model::encode(&vec![(catalog.me(), Vitals::of(&governor))])),
                 Question::Transactions { limit_bytes } => {
                     Ok(model::encode(&transactions.entries(&catalog, limit_bytes)))

@@ -63,6 +63,8 @@ pub enum Question {
         terminates: bool,
         viewer: Viewer,
     },
+    /// Asked only if there are subscriptions, which need cluster version 8.
+    Following,
 }
 
 /// Asks for a node's `Part` of a list of statements.

@@ -3,6 +3,7 @@ mod history;
 mod last_seen;
 mod later_replicas;
 mod mentions;
+mod subscriptions;
 mod uncommitted;
 
 use std::{
