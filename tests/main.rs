@@ -40,6 +40,7 @@ mod hostile;
 mod hung_files;
 mod identity;
 mod impostors;
+mod increments;
 mod inlining;
 mod known_answers;
 #[allow(dead_code)]
@@ -63,6 +64,7 @@ mod pairs;
 mod parallel_loads;
 mod partition_wise;
 mod partitions;
+mod past_states;
 mod planning;
 mod prepared_statements;
 mod protocol;

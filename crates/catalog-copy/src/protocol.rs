@@ -75,6 +75,8 @@ pub enum Request {
     /// As `Pin`, for `Pinned` and an `Option<Update>`: the small commits since `position`, if they are few and nothing else
     /// has happened. It needs `ClusterVersion::V8`.
     PinAndPull { statements: usize, loans_in_use: usize, position: Position },
+    /// To any voter that has reached the version, for when the table's newest state `Began`. It needs `ClusterVersion::V8`.
+    Began { version: Version, table: TableId },
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -187,6 +189,7 @@ impl Request {
             | Self::Replication { .. }
             | Self::Inlined(_)
             | Self::Log { .. }
+            | Self::Began { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

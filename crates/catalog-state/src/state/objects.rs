@@ -67,6 +67,9 @@ pub enum ObjectKey {
     Subscription(String),
     /// That of the subscription of this name.
     Position(String),
+    /// These two are of a table that holds a past state of another.
+    Past(TableId),
+    PastDefinition(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +98,7 @@ pub enum Object {
     Name(FullName),
     Subscription(Arc<crate::subscription::Subscription>),
     Position(crate::subscription::Lsn),
+    Past(model::history::PastState),
 }
 
 /// From this version on, the key has this object, or none.
@@ -131,6 +135,8 @@ pub enum Kind {
     Reference = 59,
     Subscription = 80,
     Position = 81,
+    Past = 72,
+    PastDefinition = 73,
 }
 
 impl ObjectKey {
@@ -147,6 +153,8 @@ impl ObjectKey {
             Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
             Self::WithConstants(id) => with_id(Kind::WithConstants, id),
+            Self::Past(id) => with_id(Kind::Past, id),
+            Self::PastDefinition(id) => with_id(Kind::PastDefinition, id),
             Self::ViewId(id) => with_id(Kind::ViewId, id),
             Self::Reference(reference, view) => {
                 [reference_prefix(reference), with_names(Kind::View, &[&view.schema, &view.name])].concat()

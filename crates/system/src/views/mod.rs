@@ -6,6 +6,7 @@ mod definitions;
 mod derived;
 mod facts;
 mod locations;
+mod past_states;
 mod resource_groups;
 mod roles;
 mod subscriptions;
@@ -39,6 +40,7 @@ impl Facts<'_> {
             "history" => Some(self.history()),
             "advice" => Some(self.advice()),
             "subscriptions" => Some(self.subscriptions()),
+            "past_states" => Some(self.past_states()),
             _ => None,
         }
     }
