@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use indicatif::ProgressBar;
 use model::{
-    ColumnStats, Error, SqlState, TableColumn, TableStats,
+    ClusterVersion, ColumnStats, Error, SqlState, TableColumn, TableStats,
     files::{DeclaredLocation, FileRequest, FileSet, FoundFiles, ListedFile, OtherColumns, Shape},
 };
 use tokio::sync::Semaphore;
@@ -19,7 +19,7 @@ use crate::{
     new_table::{folder_columns, settled},
     parquet::Estimator,
     room::{Kind, Turns},
-    sources,
+    sources, table,
 };
 
 /// This many files are opened, from the first to the last, to stand for all.
@@ -33,10 +33,10 @@ const MOST_SEARCHED_FILES: usize = 128;
 const MOST_SEARCHED_BYTES: u64 = 64 << 20;
 
 /// About what a file takes while it is being listed.
-const LISTED_FILE_BYTES: usize = 1024;
+pub(crate) const LISTED_FILE_BYTES: usize = 1024;
 
 /// Large files are divided into about this many splits together, which evens out the work of hundreds of nodes.
-const SPLITS: u64 = 1 << 14;
+pub(crate) const SPLITS: u64 = 1 << 14;
 
 /// Each reader of a CSV file passes over all of it, at about ten times the speed of converting it.
 const CSV_SPLIT_BYTES: u64 = 8 << 20;
@@ -45,17 +45,32 @@ const MOST_CSV_SPLITS: u64 = 8;
 /// Each statement that looks for its files takes a few threads meanwhile.
 static SEARCHES: Semaphore = Semaphore::const_new(16);
 
-/// `pool_bytes` is the node's memory for work. `warn` is None if the client cannot be warned.
+/// `earlier` is what the statement has found so far. `pool_bytes` is the node's memory for work. `warn` is None if the client cannot be warned.
 pub async fn find(
     location: Arc<DeclaredLocation>,
     request: FileRequest,
+    earlier: &[(FileRequest, Arc<FoundFiles>)],
+    version: ClusterVersion,
     pool_bytes: usize,
     warn: Option<Warn>,
 ) -> model::Result<FoundFiles> {
+    let is_table = table::is_table(&request.options);
+    if is_table {
+        table::check_version(version)?;
+    }
+    let is_same = |other: &FileRequest| {
+        let [ours, theirs] = [&request, other].map(|it| it.paths.iter().map(|path| path.trim_end_matches('/')));
+        let [own, given] = [&request, other].map(|it| it.options.iter().filter(|option| option.0 != "coerce"));
+        ours.eq(theirs) && own.eq(given)
+    };
+    let fixed = earlier.iter().find(|it| is_same(&it.0)).and_then(|it| Some(it.1.table?.0));
     let turn = SEARCHES.acquire().await.map_err(Error::internal)?;
     let search = blocking_on(own_runtime()?, move || {
         let _turn = turn;
-        search(&location, request, pool_bytes / LISTED_FILE_BYTES, warn)
+        match is_table {
+            true => table::find(&location, request, fixed, pool_bytes),
+            false => search(&location, request, pool_bytes / LISTED_FILE_BYTES, warn),
+        }
     });
     search.await.map_err(for_sql)
 }
@@ -126,7 +141,7 @@ fn search(
         estimated_rows: stats.rows,
         rotation: xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u16,
     };
-    Ok(FoundFiles { name, set: Arc::new(set), stats })
+    Ok(FoundFiles { name, set: Arc::new(set), stats, table: None })
 }
 
 /// Looks into the files, one at a time, once there is memory for that.

@@ -2,7 +2,7 @@
 //!
 //! Nodes and the command line share it, so a file means the same whoever reads it. `sources` lists files, `reader` turns
 //! one into columns, and `writer` does the reverse. A node reaches them through a `fence`, fixes a statement's files in
-//! `find`, reads its splits in `scan`, and writes its share in `export`.
+//! `find`, reads its splits in `scan`, and writes its share in `export`. `table` adds what Iceberg and Delta Lake need.
 //!
 //! It never knows who is asking, or where rows go.
 
@@ -31,6 +31,7 @@ mod sealed;
 mod sources;
 mod spelling;
 mod store;
+mod table;
 mod table_formats;
 mod untyped;
 mod values;

@@ -120,16 +120,19 @@ pub fn shared_part(tag: &str) -> &str {
     tag.split(' ').next().unwrap_or(tag)
 }
 
+/// An empty tag stands for any.
 pub fn read(root: Option<&Path>, path: &Path, expected_tag: &str, range: Range<u64>) -> io::Result<Bytes> {
     let (mut file, wanted) = (fence::open(root, path)?, range.end.saturating_sub(range.start));
     let mut bytes = Vec::with_capacity(wanted as usize);
     file.seek(SeekFrom::Start(range.start))?;
     (&file).take(wanted).read_to_end(&mut bytes)?;
     // A write changes the time before the bytes, so this covers all that was read.
-    let (found, machine) = (tag(&file.metadata()?), |tag: &str| tag.split(' ').nth(1).map(String::from));
-    let is_ours = machine(&found) == machine(expected_tag);
-    if shared_part(&found) != shared_part(expected_tag) || is_ours && found != expected_tag {
-        return Err(changed());
+    if !expected_tag.is_empty() {
+        let (found, machine) = (tag(&file.metadata()?), |tag: &str| tag.split(' ').nth(1).map(String::from));
+        let is_ours = machine(&found) == machine(expected_tag);
+        if shared_part(&found) != shared_part(expected_tag) || is_ours && found != expected_tag {
+            return Err(changed());
+        }
     }
     if bytes.len() as u64 == wanted { Ok(bytes.into()) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }

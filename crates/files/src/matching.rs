@@ -19,7 +19,7 @@ use crate::{
 pub enum Origin {
     /// The file's column at this position.
     File(usize),
-    /// This one value, from the name of a folder.
+    /// This one value, from the name of a folder or from a table's log.
     Folder(ArrayRef),
     Absent,
 }
@@ -94,7 +94,7 @@ fn check_unwritten_folders(file: &File, column: &TableColumn) -> Result<()> {
 fn other_column(file: &File, name: &str, wherein: &str, shape: &Shape) -> Result<()> {
     let has = format!("{} has a column \"{name}\"{wherein}", file.location);
     match &shape.others {
-        OtherColumns::Ignored => Ok(()),
+        OtherColumns::Ignored | OtherColumns::OfTable(_) => Ok(()),
         OtherColumns::NotInTable(table) => bail!("{has}, and the table {table} has not"),
         OtherColumns::Unforeseen => {
             bail!("{has}, which other files lack\nList the columns that you want, as in AS t (id bigint, name text).")

@@ -7,8 +7,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use arrow::{
-    array::{ArrayRef, AsArray, UInt32Array, new_null_array},
-    compute::{FilterPredicate, take},
+    array::{ArrayRef, AsArray, BooleanArray, UInt32Array, new_null_array},
+    compute::{FilterBuilder, FilterPredicate, take},
 };
 use indicatif::ProgressBar;
 use model::{
@@ -30,6 +30,7 @@ use crate::{
     own_mark::OwnMark,
     parquet::{Group, GroupReader, ParquetColumn, ParquetFile},
     spelling::{Date, DateOrder},
+    table::columns::Wanted,
     table_formats,
     untyped::Untyped,
     values::Target,
@@ -116,6 +117,25 @@ impl OpenFile {
         };
         let untyped = options.untyped.iter().filter_map(untyped).collect();
         Ok(Some((Arc::new(Self { name, shape, origins, wanted, decoder, untyped }), pieces)))
+    }
+
+    /// A Parquet file of an Iceberg or Delta Lake table.
+    pub(crate) fn of_table(
+        file: File,
+        columns: Wanted,
+        wanted: Vec<usize>,
+        options: &ReadOptions,
+    ) -> Result<(Arc<Self>, Pieces)> {
+        let (name, file): (Arc<str>, _) = (file.location.to_string().into(), Arc::new(ParquetFile::of_table(file)?));
+        let matched = columns.matched(&file, &wanted, options.conversion()?);
+        let (shape, (origins, columns)) = (columns.shape, matched.with_context(|| format!("cannot read {name}"))?);
+        let pieces = Box::new(file.groups().into_iter().map(|group| Ok(Piece::Group(group))));
+        let decoder = Decoder::Parquet { file, columns, coerces: options.coerce };
+        Ok((Arc::new(Self { name, shape, origins, wanted, decoder, untyped: Vec::new() }), pieces))
+    }
+
+    pub(crate) fn footer_bytes(&self) -> usize {
+        if let Decoder::Parquet { file, .. } = &self.decoder { file.memory_bytes() } else { 0 }
     }
 
     /// Whether its pieces are blocks of lines.
@@ -218,6 +238,12 @@ impl Rows {
         }
     }
 
+    pub(crate) fn filtered(self, kept: &BooleanArray) -> Result<Self> {
+        let kept = FilterBuilder::new(kept).optimize().build();
+        let arrays = self.arrays.iter().map(|array| kept.filter(array)).collect::<Result<_, _>>()?;
+        Ok(Self { arrays, span: Span { rows: kept.count(), is_exact: false, ..self.span }, ..self })
+    }
+
     pub fn type_of(&self, position: usize) -> model::Type {
         self.file.shape.columns[position].ty
     }
@@ -246,6 +272,11 @@ impl Rows {
 }
 
 impl Span {
+    /// Those of the rows of a Parquet file, counted from zero.
+    pub(crate) fn positions(&self) -> std::ops::Range<u64> {
+        self.first - 1..self.first - 1 + self.rows as u64
+    }
+
     /// The place of one of its rows, counted from zero.
     pub fn of_row(&self, row: u64) -> String {
         let later = if self.is_exact { "" } else { " or a little later" };

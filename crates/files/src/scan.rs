@@ -16,10 +16,12 @@ use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
 use futures::{StreamExt, TryStreamExt, stream};
 use indicatif::ProgressBar;
+use lake::vector::Positions;
 use memory::{Account, Reservation};
 use model::{
     BATCH_BYTES, Batches, Error, SplitId, SqlState,
     files::{DeclaredLocation, FileSet, OtherColumns, Shape},
+    lake::LakeTable,
 };
 use parking_lot::Mutex;
 use storage::{Extremes, Groups, ScanRequest};
@@ -31,6 +33,11 @@ use crate::{
     matching,
     reader::{Decoded, Pieces},
     room::{Kind, Turns, on_spare_thread},
+    table::{
+        self,
+        columns::Wanted,
+        deletes::{self, Deletes, Subject},
+    },
 };
 
 /// All readers of a scan aim at this part of the statement's memory.
@@ -79,6 +86,7 @@ pub fn scan(
         all_jobs: jobs.len(),
         queue: Mutex::new(Queue { jobs, workers }),
         progress: progress.clone(),
+        deletes: Deletes::default(),
     });
     let stream = |_| {
         let (scan, memory) = (scan.clone(), account.reservation());
@@ -89,6 +97,7 @@ pub fn scan(
             is_short: false,
             job: None,
             decoded: None,
+            deleted: Arc::default(),
             memory,
             turns,
             window: None,
@@ -105,7 +114,9 @@ fn jobs(set: &FileSet, mut splits: &[SplitId], workers: usize) -> VecDeque<Arc<J
     for (file, listed) in set.files.iter().enumerate() {
         let (own, later) = splits.split_at(splits.partition_point(|split| split.0 < first + listed.splits));
         if !own.is_empty() {
-            let own_bytes = listed.bytes / u64::from(listed.splits) * own.len() as u64;
+            // Helpers would only wait for the worker that opens such a file.
+            let has_keys = set.table().is_some_and(|table| !table.files[file].equality_deletes.is_empty());
+            let own_bytes = if has_keys { 0 } else { listed.bytes / u64::from(listed.splits) * own.len() as u64 };
             let job = Job { file, splits: own.iter().map(|split| split.0 - first).collect(), state: Mutex::default() };
             jobs.extend(std::iter::repeat_n(Arc::new(job), ((own_bytes / WORKER_BYTES) as usize).clamp(1, workers)));
         }
@@ -128,6 +139,7 @@ struct Scan {
     queue: Mutex<Queue>,
     all_jobs: usize,
     progress: Arc<Groups>,
+    deletes: Deletes,
 }
 
 struct Queue {
@@ -156,9 +168,13 @@ enum State {
 struct Open {
     file: Arc<OpenFile>,
     pieces: std::iter::Enumerate<Pieces>,
+    deleted: Arc<Positions>,
     /// For its footer, or for what is read ahead and its decoder.
     _memory: Reservation,
 }
+
+/// A piece, with its file and the deleted rows of that.
+type Next = (Arc<OpenFile>, Arc<Positions>, Piece);
 
 struct Worker {
     scan: Arc<Scan>,
@@ -167,6 +183,8 @@ struct Worker {
     is_short: bool,
     job: Option<Arc<Job>>,
     decoded: Option<Decoded>,
+    /// Those of the file that it is reading.
+    deleted: Arc<Positions>,
     memory: Reservation,
     turns: Turns,
     /// Its turn to have a file open whose decoder has a window.
@@ -201,16 +219,23 @@ impl Worker {
                 }
                 piece => piece?,
             };
-            self.decoded = piece.map(|(file, piece)| file.decode(piece, self.scan.buffer_bytes)).transpose()?;
+            if let Some((file, deleted, piece)) = piece {
+                (self.decoded, self.deleted) = (Some(file.decode(piece, self.scan.buffer_bytes)?), deleted);
+            }
             self.has_ended = self.decoded.is_none();
         }
         let (mut batches, mut bytes, mut seen) = (Vec::new(), 0, 0);
         while bytes < STEP_BYTES && (batches.is_empty() || seen < STEP_BATCHES) {
             blocking::check()?;
-            let Some(rows) = self.decoded.as_mut().and_then(Iterator::next).transpose()? else {
+            let Some(mut rows) = self.decoded.as_mut().and_then(Iterator::next).transpose()? else {
                 self.decoded = None;
                 break;
             };
+            if !self.deleted.is_empty()
+                && let Some(live) = deletes::live_rows(&self.deleted, rows.span.positions())
+            {
+                rows = rows.filtered(&live)?;
+            }
             let selected = self.scan.request.select(rows.span.rows, |position, picked| rows.column(position, picked));
             let checked = selected.and_then(|batch| {
                 batch.iter().try_for_each(|batch| expression::check_row_lengths(batch.columns())).map(|()| batch)
@@ -228,7 +253,7 @@ impl Worker {
         Ok(batches)
     }
 
-    fn next_piece(&mut self) -> Result<Option<(Arc<OpenFile>, Piece)>> {
+    fn next_piece(&mut self) -> Result<Option<Next>> {
         loop {
             let mut queue = self.scan.queue.lock();
             // When memory is short, all but the last leave the rest to the others.
@@ -253,7 +278,7 @@ impl Worker {
 
 impl Scan {
     /// The next piece of the job that could hold a row that is wanted.
-    fn next_piece(&self, job: &Job, account: &Account, has_window: bool) -> Result<Option<(Arc<OpenFile>, Piece)>> {
+    fn next_piece(&self, job: &Job, account: &Account, has_window: bool) -> Result<Option<Next>> {
         let mut state = job.state.lock();
         // This stays if the thread unwinds.
         let open = match std::mem::replace(&mut *state, State::Failed(Error::internal("a file's reader has stopped"))) {
@@ -275,8 +300,8 @@ impl Scan {
         let outcome;
         (*state, outcome) = match next.map_err(for_sql) {
             Ok(Some((open, piece))) => {
-                let file = open.file.clone();
-                (State::Open(open), Ok(Some((file, piece))))
+                let next = (open.file.clone(), open.deleted.clone(), piece);
+                (State::Open(open), Ok(Some(next)))
             }
             Ok(None) => (State::Ended, Ok(None)),
             Err(error) => (State::Failed(error.clone()), Err(crate::explained(error))),
@@ -285,27 +310,55 @@ impl Scan {
     }
 
     fn advance(&self, job: &Job, Open { file, pieces, .. }: &mut Open) -> Result<Option<Piece>> {
-        let splits = self.set.files[job.file].splits as usize;
-        let is_ours = |split: usize| job.splits.binary_search(&(split as u32)).is_ok();
         for (number, piece) in pieces {
             blocking::check()?;
             let piece = piece?;
-            let is_wanted = match &piece {
-                Piece::Lines(_) => is_ours(number % splits),
-                Piece::Group(group) => {
-                    is_ours(number * splits.min(group.of) / group.of)
-                        && self.request.may_match_extremes(|position| extremes(file, group.index, position))
-                }
-            };
-            if is_wanted {
+            if self.is_wanted(job, file, number, &piece) {
                 return Ok(Some(piece));
             }
         }
         Ok(None)
     }
 
+    fn is_wanted(&self, job: &Job, file: &OpenFile, number: usize, piece: &Piece) -> bool {
+        let splits = self.set.files[job.file].splits as usize;
+        let is_ours = |split: usize| job.splits.binary_search(&(split as u32)).is_ok();
+        match piece {
+            Piece::Lines(_) => is_ours(number % splits),
+            Piece::Group(group) => {
+                is_ours(number * splits.min(group.of) / group.of)
+                    && self.request.may_match_extremes(|position| extremes(file, group.index, position))
+            }
+        }
+    }
+
+    /// None if the table's log or the file's footer rules it out.
+    fn open_of_table(&self, table: &LakeTable, job: &Job, account: &Account) -> Result<Option<Box<Open>>> {
+        let about = &table.files[job.file];
+        if !table::may_match(&self.request, &self.shape, table, about) {
+            return Ok(None);
+        }
+        let root = Location::declared(&self.location, 0)?;
+        let (stored, columns) =
+            (File::listed(&root, &self.set.files[job.file])?, Wanted::of(table, job.file, &self.shape));
+        let (file, pieces) = OpenFile::of_table(stored.clone(), columns, self.wanted.clone(), &self.options)?;
+        let pieces = pieces.collect::<Result<Vec<_>>>()?;
+        let groups = Vec::from_iter((0..pieces.len()).filter(|&at| self.is_wanted(job, &file, at, &pieces[at])));
+        if groups.is_empty() {
+            return Ok(None);
+        }
+        let deleted =
+            self.deletes.positions(table, &Subject { root: &root, file: &stored, about, groups: &groups }, account)?;
+        let (mut memory, pieces): (_, Pieces) = (account.reservation(), Box::new(pieces.into_iter().map(Ok)));
+        memory.resize(file.footer_bytes() + deleted.serialized_size());
+        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), deleted: Arc::new(deleted), _memory: memory })))
+    }
+
     /// None if the file is empty, or its folders rule it out.
     fn open(&self, job: &Job, account: &Account, options: &ReadOptions) -> Result<Option<Box<Open>>> {
+        if let Some(table) = self.set.table() {
+            return self.open_of_table(table, job, account);
+        }
         let listed = &self.set.files[job.file];
         let file = File::listed(&Location::declared(&self.location, 0)?, listed)?;
         let known = matching::known_unopened(&file, &self.shape, self.options.conversion_to(&self.shape)?)?;
@@ -329,7 +382,7 @@ impl Scan {
         }
         let (mut memory, footer) = (account.reservation(), self.wanted.iter().find_map(|&it| file.stored(it)));
         memory.resize(if file.has_lines() { stream_bytes } else { footer.map_or(0, |(file, ..)| file.memory_bytes()) });
-        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), _memory: memory })))
+        Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), deleted: Arc::default(), _memory: memory })))
     }
 
     /// Whether the file has a column that others get from their folders. One that cannot be read, as it is archived or

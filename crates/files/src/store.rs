@@ -288,7 +288,7 @@ impl File {
     ) -> Result<Self> {
         let below = path.get(path.len().saturating_sub(*below_bytes as usize)..).unwrap_or_default().into();
         let location = if path.is_empty() { root.clone() } else { root.join(path)? };
-        Ok(Self { location, bytes: *bytes, below, tag: Some(tag.clone()) })
+        Ok(Self { location, bytes: *bytes, below, tag: Some(tag.clone()).filter(|tag| !tag.is_empty()) })
     }
 
     pub async fn range(&self, range: Range<u64>) -> io::Result<Bytes> {

@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Assignment, Error, NodeId, Result, SqlState, TableColumn, TableStats};
+use crate::{
+    Assignment, Column, Error, Expr, NodeId, Result, SqlState, TableColumn, TableStats,
+    lake::{LakeTable, LakeVersion},
+};
 
 /// Names in lower case, with their values as they were written. The crate `files` knows what they mean.
 pub type FileOptions = BTreeMap<String, String>;
@@ -163,6 +166,9 @@ pub enum OtherColumns {
     NotInTable(String),
     /// An error: the columns were taken from a few of the files, which lack it.
     Unforeseen,
+    /// It has been dropped: the files are those of a table, whose log says which column is which and which rows count.
+    /// It came with `ClusterVersion::V8`.
+    OfTable(std::sync::Arc<LakeTable>),
 }
 
 /// What a `FileRequest` has come to, for the binder and the planner.
@@ -173,7 +179,12 @@ pub struct FoundFiles {
     pub set: std::sync::Arc<FileSet>,
     /// From a few of the files.
     pub stats: TableStats,
+    /// Only for a table of Iceberg or Delta Lake.
+    pub table: Option<(LakeVersion, Prune)>,
 }
+
+/// Gives the files that a scan of these columns with these conditions must read, and their statistics. It does no I/O.
+pub type Prune = fn(&FoundFiles, &[(usize, Column)], &[Expr]) -> FoundFiles;
 
 impl PartialEq for FoundFiles {
     fn eq(&self, other: &Self) -> bool {
@@ -198,20 +209,24 @@ pub struct FileSet {
     pub estimated_rows: u64,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ListedFile {
     /// Below the location.
     pub path: String,
     /// How many bytes at the end of `path` are below the folder that the statement named.
     pub below_bytes: u32,
     pub bytes: u64,
-    /// It changes when the file does.
+    /// It changes when the file does. It is empty for a table's file, which never changes.
     pub tag: String,
     /// The number of splits that it is divided into.
     pub splits: u32,
 }
 
 impl FileSet {
+    pub fn table(&self) -> Option<&LakeTable> {
+        if let OtherColumns::OfTable(table) = &self.shape.others { Some(table) } else { None }
+    }
+
     /// The splits are numbered through all files in order. This gives the node of each.
     pub fn readers(&self, assignment: &Assignment) -> impl ExactSizeIterator<Item = NodeId> {
         let (owners, first) = (assignment.owners(), usize::from(self.rotation));

@@ -25,6 +25,7 @@ mod interleave;
 pub mod interrupt;
 pub mod kept;
 mod kinds;
+pub mod lake;
 mod lineage;
 pub mod logical;
 pub mod long_numeric;

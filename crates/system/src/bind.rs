@@ -73,6 +73,8 @@ pub async fn bind(
         let found = Box::pin(files::find(
             locate(&request.paths)?,
             request.clone(),
+            names.found.as_deref().unwrap_or_default(),
+            view.snapshot.cluster_version(),
             scope.node.governor.pool_bytes(),
             caller.warn.clone(),
         ))

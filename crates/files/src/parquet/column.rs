@@ -14,6 +14,7 @@ use model::{Error, Result, SqlState, Type};
 use super::{Stored, nested, spark::Calendar};
 use crate::{
     exact::{self, Conversion},
+    table::reshape::Reshape,
     values::{Numbers, Target},
 };
 
@@ -26,6 +27,8 @@ pub struct ParquetColumn {
     route: Route,
     /// Older builds wrote a plain numeric as a decimal of 18 places, and printed it without trailing zeros.
     is_padded: bool,
+    /// For a nested column of a table.
+    reshape: Option<Reshape>,
 }
 
 /// How values get from the file's type to the column's.
@@ -53,7 +56,11 @@ impl ParquetColumn {
             route => route?,
         };
         let is_padded = declared == Type::LongNumeric && to.column.ty == declared && from.ty != declared;
-        Ok(Self { from, to, route, is_padded })
+        Ok(Self { from, to, route, is_padded, reshape: None })
+    }
+
+    pub fn reshaped(self, reshape: Option<Reshape>) -> Self {
+        Self { reshape, ..self }
     }
 
     fn route(from: Stored, declared: Type, Target { column: to, conversion, .. }: &Target) -> Result<Route> {
@@ -140,6 +147,7 @@ impl ParquetColumn {
             return Err(exact::lost_nanoseconds(ty));
         }
         match array.data_type() {
+            _ if let Some(reshape) = &self.reshape => return nested::to_jsonb(&reshape.apply(array)?),
             _ if ty == Type::Jsonb => return nested::to_jsonb(array),
             // In this form it is checked for being UTF-8.
             DataType::FixedSizeBinary(_) if ty == Type::Text => {

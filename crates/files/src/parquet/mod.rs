@@ -17,13 +17,14 @@ use std::{ops::Range, sync::Arc};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
     array::AsArray,
-    datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
+    datatypes::{DataType, Field, Fields, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
 pub use batches::GroupReader;
 use checked::CheckedGroup;
 pub use column::ParquetColumn;
 use formats::columns::{self, TYPE_KEY};
 use model::{BATCH_BYTES, BATCH_ROWS, Numeric, TableColumn, Type};
+pub use nested::each_as_json;
 use pages::Pages;
 use parquet::{
     arrow::{
@@ -36,7 +37,7 @@ use parquet::{
     schema::types::Type as Node,
 };
 use spark::Calendar;
-pub use statistics::Estimator;
+pub use statistics::{Estimator, possible_values};
 pub use write::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter};
 
 use crate::{File, exact::guessed_numeric, names};
@@ -91,11 +92,37 @@ pub struct Stored {
     pub is_list_of_nothing: bool,
 }
 
+impl Stored {
+    /// For values that are in no file.
+    pub fn plain(ty: Type) -> Self {
+        Self { ty, calendar: Calendar::Gregorian, is_int96: false, seems_all_null: false, is_list_of_nothing: false }
+    }
+}
+
 impl ParquetFile {
     /// This blocks, as all reading does.
     pub fn open(file: File) -> Result<Self> {
+        let file = Self::of_table(file)?;
+        let is_lost = |name: &String| file.fields().iter().all(|it| it.name() != name);
+        if let Some(name) = range_index(file.footer()).filter(is_lost) {
+            bail!(
+                "cannot read {}: pandas has stored its index \"{name}\" as a range, and not as a column. Write the file \
+                 with index=True, or with index=False to do without it",
+                file.file.location
+            );
+        }
+        Ok(file)
+    }
+
+    /// As `open`, where a log says which columns there are.
+    pub fn of_table(file: File) -> Result<Self> {
         let unread = format!("cannot read {}", file.location);
         Self::describe(file).context(unread)
+    }
+
+    /// Its columns as Parquet's own schema has them, with their field ids.
+    pub fn fields(&self) -> &Fields {
+        self.in_nanoseconds.schema().fields()
     }
 
     fn describe(file: File) -> Result<Self> {
@@ -152,12 +179,6 @@ impl ParquetFile {
             };
             columns.push(TableColumn { name, ty, not_null: false });
             fields.push(field);
-        }
-        if let Some(name) = range_index(found.metadata()).filter(|name| columns.iter().all(|it| it.name != *name)) {
-            bail!(
-                "pandas has stored its index \"{name}\" as a range, and not as a column. Write the file with \
-                 index=True, or with index=False to do without it"
-            );
         }
         let written: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
         columns.iter_mut().zip(names::distinct(&written)).for_each(|(column, name)| column.name = name);

@@ -3,14 +3,16 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, StringBuilder, UInt32Array},
+    array::{Array, ArrayRef, AsArray, StringBuilder, StructArray, UInt32Array},
     buffer::{NullBuffer, OffsetBuffer},
     compute::take,
     datatypes::{DataType, Field, FieldRef},
 };
 use expression::{JsonWriter, TimeZone};
 use formats::columns::{self, FIXED_BYTES};
-use model::{Error, Result, Type};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, Type};
+
+use super::{GroupReader, ParquetFile};
 
 pub fn sql_type(field: &Field) -> Result<Type> {
     fn check(field: &Field) -> Result<()> {
@@ -81,6 +83,36 @@ pub fn to_jsonb(array: &ArrayRef) -> Result<ArrayRef> {
         texts.append_option(array.is_valid(row).then(|| str::from_utf8(&text)).transpose().map_err(Error::internal)?);
     }
     expression::from_text(&(Arc::new(texts.finish()) as ArrayRef), Type::Jsonb, TimeZone::default())
+}
+
+/// Gives `each` the structs of a column that are not NULL, as JSON with only these members. The file may lack the column.
+pub fn each_as_json(
+    file: &Arc<ParquetFile>,
+    column: &str,
+    members: &[&str],
+    each: &mut dyn FnMut(&[u8]) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let (Some((own, _)), mut text) = (file.fields().find(column), Vec::new()) else { return Ok(()) };
+    for group in file.groups() {
+        let mut batches = GroupReader::new(file.clone(), group.index, vec![own], BATCH_ROWS, BATCH_BYTES);
+        while let Some(batch) = batches.next_batch()? {
+            let Some(whole) = batch.column(0).as_struct_opt() else {
+                anyhow::bail!("its column {column} is no struct")
+            };
+            let parts = whole.fields().iter().cloned().zip(whole.columns().iter().cloned());
+            let (fields, arrays): (Vec<_>, _) = parts.filter(|it| members.contains(&it.0.name().as_str())).unzip();
+            let picked = StructArray::try_new_with_length(fields.into(), arrays, whole.nulls().cloned(), whole.len())?;
+            let present =
+                UInt32Array::from_iter_values((0..whole.len() as u32).filter(|&row| whole.is_valid(row as usize)));
+            let node = Node::of(&take(&picked, &present, None)?)?;
+            for row in 0..present.len() {
+                text.clear();
+                node.write(row, &mut text);
+                each(&text)?;
+            }
+        }
+    }
+    Ok(())
 }
 
 struct Node {

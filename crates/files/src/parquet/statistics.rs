@@ -97,24 +97,32 @@ impl Estimator {
         }
     }
 
-    /// `rows` is the estimate for all files.
-    pub fn finish(self, ty: Type, rows: f64) -> ColumnStats {
+    /// How many values differ, if those are few.
+    pub fn repeated_values(&self) -> Option<f64> {
         /// If each value occurs this often in a row group, the other groups are taken to have the same ones.
         const REPEATS: f64 = 10.0;
-        let possible = match &self.range {
-            Some((Value::Int(least), Value::Int(greatest))) => *greatest as f64 - *least as f64 + 1.0,
-            Some((Value::Numeric(least), Value::Numeric(greatest))) => *greatest as f64 - *least as f64 + 1.0,
-            _ if ty == Type::Boolean => 2.0,
-            _ => f64::INFINITY,
-        };
-        let has_few = self.counted_rows > 0.0 && self.counted_values * REPEATS <= self.counted_rows;
+        (self.counted_rows > 0.0 && self.counted_values * REPEATS <= self.counted_rows).then_some(self.most_values)
+    }
+
+    /// `rows` is the estimate for all files.
+    pub fn finish(self, ty: Type, rows: f64) -> ColumnStats {
         let varying_bytes = if ty.physical().varies_in_length() { self.bytes / self.rows.max(1.0) } else { 0.0 };
         ColumnStats {
             null_share: (self.nulls / self.rows.max(1.0)).min(1.0),
             width_bytes: memory::least_value_bytes(ty) as f64 + varying_bytes.max(0.0),
-            distinct: if has_few { self.most_values } else { rows }.min(possible),
+            distinct: self.repeated_values().unwrap_or(rows).min(possible_values(&self.range, ty)),
             range: self.range,
             ..ColumnStats::default()
         }
+    }
+}
+
+/// How many the range has room for.
+pub fn possible_values(range: &Option<(Value, Value)>, ty: Type) -> f64 {
+    match range {
+        Some((Value::Int(least), Value::Int(greatest))) => *greatest as f64 - *least as f64 + 1.0,
+        Some((Value::Numeric(least), Value::Numeric(greatest))) => *greatest as f64 - *least as f64 + 1.0,
+        _ if ty == Type::Boolean => 2.0,
+        _ => f64::INFINITY,
     }
 }

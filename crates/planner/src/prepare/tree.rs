@@ -344,12 +344,18 @@ impl Lowering<'_> {
     }
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
-        let Logical::Scan { source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
+        let Logical::Scan { mut source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
         let never_null = columns.iter().filter(|(at, _)| source.is_never_null(*at));
         let always_true = never_null.map(|&(_, column)| is_not_null(column)).collect_vec();
         filter.retain(|condition| !always_true.contains(condition));
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
+        if let Source::Files(files) = &mut source
+            && let Some((_, prune)) = files.table
+        {
+            *files = Arc::new(prune(files, &columns, &filter));
+            filter.extend(files.set.files.is_empty().then_some(Expr::FALSE));
+        }
         let stats = match &source {
             // The whole table may have changed. If little has, that is measured before it is moved.
             Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),

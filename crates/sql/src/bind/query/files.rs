@@ -1,4 +1,4 @@
-//! `read_parquet`, `read_csv` and `read_json` in FROM.
+//! `read_parquet`, `read_csv`, `read_json`, `read_iceberg` and `read_delta` in FROM.
 
 use itertools::Itertools;
 use model::{
@@ -28,7 +28,9 @@ impl QueryBinder<'_> {
         args: &[ast::FunctionArg],
         alias: &Option<ast::TableAlias>,
     ) -> Result<Option<Relation>> {
-        let Some(format @ ("parquet" | "csv" | "json")) = function.strip_prefix("read_") else { return Ok(None) };
+        let Some(format @ ("parquet" | "csv" | "json" | "iceberg" | "delta")) = function.strip_prefix("read_") else {
+            return Ok(None);
+        };
         let listed = alias.as_ref().map(listed_columns).transpose()?.flatten();
         let mut request = self.file_arguments(function, args)?;
         if request.options.insert("format".into(), format.into()).is_some() {
