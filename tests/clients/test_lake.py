@@ -37,6 +37,7 @@ PATIENCE_SECONDS = 90
 class Store:
     url: str
     client: Any
+    catalog_url: str
 
     @property
     def variables(self) -> dict[str, str]:
@@ -58,6 +59,7 @@ def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Store]:
     user = {"name": "lake", "credentials": [{"accessKey": KEY, "secretKey": SECRET}], "actions": ["Admin"]}
     (folder / "users.json").write_text(json.dumps({"identities": [user]}))
     names = [f"{part}.port{kind}" for part in ["master", "volume", "filer", "s3"] for kind in ["", ".grpc"]]
+    names.append("s3.port.iceberg")
     with ExitStack() as held:
         ports = {name: held.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for name in names}
     options = ports | {
@@ -69,7 +71,6 @@ def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Store]:
         "filer.localSocket": folder / "filer.sock",
         "s3.localSocket": folder / "s3.sock",
         "s3.config": folder / "users.json",
-        "s3.port.iceberg": 0,
     }
     command = [str(BINARY.parents[1] / "s3-server/bin/weed"), "server", "-s3"]
     with (folder / "log").open("w") as log:
@@ -90,7 +91,7 @@ def store(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Store]:
             except (botocore.exceptions.BotoCoreError, botocore.exceptions.ClientError):
                 assert time.monotonic() < deadline and server.poll() is None, (folder / "log").read_text()
                 time.sleep(0.2)
-        yield Store(url, client)
+        yield Store(url, client, f"http://127.0.0.1:{ports['s3.port.iceberg']}")
     finally:
         server.kill()
         server.wait()

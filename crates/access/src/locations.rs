@@ -58,7 +58,7 @@ pub fn allowed(
         latest.location(&then.name).is_ok_and(|now| now.url == then.url && now.allows(actor, access))
             && then.allows(actor, access)
     };
-    let holding = snapshot.locations().iter().filter(|location| paths.iter().all(|it| location.below(it).is_some()));
+    let holding = snapshot.locations().iter().filter(|location| paths.iter().all(|it| location.holds(it)));
     holding.filter(|location| is_admin || is_granted(location)).max_by_key(|it| it.url.len()).cloned().ok_or_else(
         || {
             // A path that is in no location may be a URL with a password or a signature in it.

@@ -133,7 +133,8 @@ impl Run {
         Ok(self.persist(work).await?.written)
     }
 
-    /// Writes the query's rows to files in `location`, and counts them. No transaction can take those back.
+    /// Writes the query's rows to files in `location`, and counts them. No transaction can take those back. Those for an
+    /// Iceberg table come with the append that is yet to commit them, and only if the statement `is_alone` in its transaction.
     pub async fn export(
         &mut self,
         query: Query,
@@ -141,8 +142,10 @@ impl Run {
         location: Arc<DeclaredLocation>,
         path: String,
         options: FileOptions,
-    ) -> Result<u64> {
-        let open = |columns| files::Destination::open(location.clone(), path.clone(), options.clone(), columns);
+        is_alone: bool,
+    ) -> Result<(u64, Option<files::Append>)> {
+        let terms = (self.view.snapshot.cluster_version(), is_alone);
+        let open = |columns| files::Destination::open(location.clone(), path.clone(), options.clone(), columns, terms);
         let work = |to: &files::Destination| Work::Query(query.clone(), Goal::Export(to.export.clone()));
         let mut destination = open(columns.clone()).await?;
         self.fetch_statistics(&query).await;

@@ -54,6 +54,13 @@ pub fn wait<T, E: From<io::Error>>(work: impl Future<Output = Result<T, E>>) -> 
     Handle::current().block_on(unwanted.run_until_cancelled(work)).ok_or_else(stopped)?
 }
 
+pub fn sleep(pause: std::time::Duration) -> io::Result<()> {
+    wait(async {
+        tokio::time::sleep(pause).await;
+        Ok(())
+    })
+}
+
 /// For loops that may run long without a `wait`.
 pub fn check() -> Result<()> {
     memory::check()?;

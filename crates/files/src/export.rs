@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::{Account, Reservation, TheNode};
 use model::{
-    Batches, Error, SqlState, TableColumn, Type,
+    Batches, ClusterVersion, Error, SqlState, TableColumn, Type,
     files::{DeclaredLocation, Export, FileOptions},
     form::flatten,
 };
@@ -19,12 +19,17 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Encoded, Encoding, FILE_BYTES, FileWriter, Location, Place, WriteOptions,
+    Append, Encoded, Encoding, FILE_BYTES, FileWriter, Location, Place, WriteOptions,
     blocking::{blocking_on, own_runtime, wait},
     errors::for_sql,
     local, mark_unfinished,
     new_file::{self, Handover, MayExist, NewFile},
+    parquet::ParquetLayout,
     room::{ENCODERS_DIVISOR, Kind, Storing, Turns, on_spare_thread},
+    table::{
+        self,
+        layout::{Conversion, Layout, Waiting, conversions},
+    },
     writer::{Encoder, UNFINISHED_MARKER, withdraw},
 };
 
@@ -46,11 +51,16 @@ const LEAST_ENCODER_BYTES: usize = 4 << 20;
 
 const FILES_NAMED_AT_ONCE: usize = 16;
 
+/// Of one node. The coordinator holds a list of them all, and so many are mostly a mistake.
+const MOST_PARTITION_FILES: usize = 10_000;
+
 /// The coordinator's end of an export. Dropping it removes the hidden files that nodes have left.
 pub struct Destination {
     pub export: Arc<Export>,
     place: Location,
     encoding: Arc<Encoding>,
+    /// If the files are for an Iceberg table.
+    append: Option<Append>,
 }
 
 /// A whole file that waits for its name.
@@ -65,14 +75,36 @@ pub struct Unnamed {
 }
 
 impl Destination {
-    /// Fails if anything is there already.
+    /// Fails if anything but an Iceberg table is there already. A statement that is not `alone` in its transaction cannot write
+    /// one, since that commit is not ours to roll back.
     pub async fn open(
         location: Arc<DeclaredLocation>,
         path: String,
         options: FileOptions,
         columns: Vec<TableColumn>,
+        (version, is_alone): (ClusterVersion, bool),
     ) -> model::Result<Self> {
         let open = move || {
+            ensure!(!Layout::is_in(&options), Error::new(SqlState::SYNTAX_ERROR, "an option is not recognized"));
+            if let Some(format) = table::format_of(&path, &options) {
+                table::check_version(version)?;
+                ensure!(format == "iceberg", Error::unsupported("writing a Delta Lake table"));
+                let message = "COPY to an Iceberg table cannot run inside a transaction block";
+                ensure!(is_alone, Error::new(SqlState::ACTIVE_TRANSACTION, message));
+                let append = Append::open(location.clone(), &path, &options, &columns)?;
+                let (path, options, wanted) = append.for_nodes()?;
+                conversions(columns.iter().map(|it| it.ty), &wanted)?;
+                let export = Export {
+                    location: location.name.clone(),
+                    path,
+                    is_one_file: false,
+                    options,
+                    columns: wanted,
+                    id: rand::random(),
+                };
+                let (place, encoding) = (locate(&location, &export)?, encoding(&export, 0)?);
+                return Ok(Self { export: Arc::new(export), place, encoding, append: Some(append) });
+            }
             let is_one_file = WriteOptions::is_one_file(&path)?;
             let export =
                 Export { location: location.name.clone(), path, is_one_file, options, columns, id: rand::random() };
@@ -86,19 +118,35 @@ impl Destination {
             }
             let (place, encoding) = (locate(&location, &export)?, encoding(&export, 0)?);
             wait(place.check_unused())?;
-            Ok(Self { export: Arc::new(export), place, encoding })
+            Ok(Self { export: Arc::new(export), place, encoding, append: None })
         };
         blocking_on(own_runtime()?, open).await.map_err(for_sql)
     }
 
     /// Gives the files their names, and counts their rows. After a failure, or if it is dropped, it removes them.
-    pub async fn finish(self, files: Vec<Unnamed>) -> model::Result<u64> {
+    /// Those of a table count only once the `Append` has committed.
+    pub async fn finish(mut self, files: Vec<Unnamed>) -> model::Result<(u64, Option<Append>)> {
         let (rows, unwanted) = (files.iter().map(|file| file.rows).sum(), CancellationToken::new());
         let (_wanted, runtime) = (unwanted.clone().drop_guard(), own_runtime()?);
+        if let Some(append) = self.append.take() {
+            let append = blocking_on(runtime, move || self.add_to(append, files)).await.map_err(for_sql)?;
+            return Ok((rows, Some(append)));
+        }
         // The statement may be cancelled at any moment, and this must still tidy up.
         let name = move || runtime.block_on(self.name_all(files, unwanted));
         memory::spawn_blocking_on(runtime, TheNode, name).await.map_err(Error::internal)?.map_err(for_sql)?;
-        Ok(rows)
+        Ok((rows, None))
+    }
+
+    /// No other file has one of their names, and no reader of the table looks for them yet.
+    fn add_to(&self, mut append: Append, files: Vec<Unnamed>) -> Result<Append> {
+        let names = Vec::from_iter(files.iter().map(|it| it.name.clone()));
+        append.made.extend(names.iter().map(|name| self.place.join(name)).collect::<Result<Vec<_>>>()?);
+        let name = async |it: Unnamed| {
+            NewFile::take_over(self.place.join(&it.name)?, it.handover)?.finish(&mut Vec::new()).await
+        };
+        wait(stream::iter(files).map(name).buffer_unordered(FILES_NAMED_AT_ONCE).try_collect::<()>())?;
+        append.list(&names).map(|()| append)
     }
 
     async fn name_all(&self, mut files: Vec<Unnamed>, unwanted: CancellationToken) -> Result<()> {
@@ -168,6 +216,8 @@ pub struct Share {
     label: String,
     /// Those of the rows as they come.
     types: Vec<Type>,
+    /// For an Iceberg table, with the conversion of each column.
+    table: Option<(Layout, Vec<Conversion>)>,
     account: Account,
     most_encoder_bytes: usize,
     files: Mutex<Files>,
@@ -190,10 +240,22 @@ impl Share {
         let files = Mutex::new(Files { open: None, closed: Vec::new(), memory: account.reservation() });
         let most_encoder_bytes = LEAST_ENCODER_BYTES.max(account.governor().pool_bytes() / POOL_DIVISOR);
         let encoding = encoding(&export, most_encoder_bytes).map_err(for_sql)?;
-        Ok(Arc::new(Self { export, location, encoding, label, types, account, most_encoder_bytes, files }))
+        let table = match Layout::of(&export.options).map_err(for_sql)? {
+            Some(layout) => Some((layout, conversions(types.iter().copied(), &export.columns)?)),
+            None => None,
+        };
+        Ok(Arc::new(Self { export, location, encoding, label, types, table, account, most_encoder_bytes, files }))
+    }
+
+    fn partitioned(&self) -> Option<&Layout> {
+        self.table.as_ref().map(|it| &it.0).filter(|it| !it.partitions.is_empty())
     }
 
     pub fn most_workers(&self) -> usize {
+        // Each would make its own file for a partition.
+        if self.partitioned().is_some() {
+            return 1;
+        }
         let all_bytes = self.account.governor().pool_bytes() / ENCODERS_DIVISOR;
         (self.account.share_bytes() / SHARE_DIVISOR).min(all_bytes) / (2 * LEAST_ENCODER_BYTES)
     }
@@ -208,6 +270,9 @@ impl Share {
 
     /// Takes the rows of one worker.
     pub async fn write(self: &Arc<Self>, mut rows: Batches) -> model::Result<()> {
+        if let Some(layout) = self.partitioned() {
+            return self.write_by_partition(layout, rows).await;
+        }
         let (mut memory, mut open) = (self.account.reservation(), None);
         let fixed_bytes = self.encoding.encoder_bytes();
         while let Some(batch) = rows.try_next().await? {
@@ -229,6 +294,50 @@ impl Share {
             }
         }
         if let Some(encoder) = open { self.put(encoder).await } else { Ok(()) }
+    }
+
+    /// Gathers as many rows as there is room for, and then writes a file for each of their partitions.
+    async fn write_by_partition(self: &Arc<Self>, layout: &Layout, mut rows: Batches) -> model::Result<()> {
+        let (mut memory, mut waiting) = (self.account.reservation(), Waiting::default());
+        let fixed_bytes = self.encoding.encoder_bytes() + 2 * LEAST_ENCODER_BYTES;
+        loop {
+            let batch = rows.try_next().await?;
+            if let Some(batch) = &batch {
+                waiting.add(&self.as_declared(batch)?, layout, &self.export.columns).map_err(for_sql)?;
+            }
+            let has_room = waiting.bytes < self.account.share_bytes() / SHARE_DIVISOR
+                && memory.try_resize(fixed_bytes + waiting.bytes);
+            memory.resize(fixed_bytes + waiting.bytes);
+            if batch.is_none() || !has_room && waiting.bytes >= LEAST_ENCODER_BYTES {
+                let (share, full, _storing) =
+                    (self.clone(), std::mem::take(&mut waiting), Storing::of(2 * LEAST_ENCODER_BYTES));
+                on_spare_thread(move || full.partitions().try_for_each(|batches| share.write_partition(batches)))
+                    .await?;
+            }
+            if batch.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn write_partition(&self, batches: impl Iterator<Item = Result<RecordBatch>>) -> Result<()> {
+        let mut batches = batches.peekable();
+        while batches.peek().is_some() {
+            let mut encoder = self.encoding.encoder()?;
+            while encoder.memory_bytes() < self.most_encoder_bytes
+                && !Encoding::is_full(encoder.rows, encoder.plain_bytes)
+                && let Some(batch) = batches.next()
+            {
+                encoder.push(&batch?)?;
+            }
+            self.append(encoder.finish()?)?;
+        }
+        let files = &mut *self.files.lock();
+        let message = format!(
+            "a node would write more than {MOST_PARTITION_FILES} files\nSort the rows by their partitions, or write fewer partitions at a time."
+        );
+        ensure!(files.closed.len() < MOST_PARTITION_FILES, Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        self.end_file(files)
     }
 
     async fn put(self: &Arc<Self>, encoder: Encoder) -> model::Result<()> {
@@ -273,6 +382,10 @@ impl Share {
 
     /// A numeric may be declared as the other kind.
     fn as_declared(&self, batch: &RecordBatch) -> model::Result<RecordBatch> {
+        if let Some((_, conversions)) = &self.table {
+            let columns = batch.columns().iter().zip(conversions).map(|(array, it)| Ok(("", it.apply(array)?, true)));
+            return Ok(RecordBatch::try_from_iter_with_nullable(columns.collect::<model::Result<Vec<_>>>()?)?);
+        }
         let column = |((array, &ty), to): ((&ArrayRef, &Type), &TableColumn)| match ty == to.ty {
             true => Ok(("", flatten(array), true)),
             false => Ok(("", expression::as_numeric(&flatten(array), to.ty)?, true)),
@@ -289,11 +402,16 @@ fn locate(location: &DeclaredLocation, export: &Export) -> Result<Location> {
 }
 
 fn encoding(export: &Export, room_bytes: usize) -> Result<Arc<Encoding>> {
+    if let Some(Layout { ids, .. }) = Layout::of(&export.options)? {
+        return Ok(Arc::new(Encoding::Parquet(Arc::new(ParquetLayout::of_table(&export.columns, &ids, room_bytes)?))));
+    }
     Encoding::new(&export.columns, &export.path, &WriteOptions::parse(&export.options)?, room_bytes)
 }
 
 fn file_name(export: &Export, encoding: &Encoding, label: &str, number: usize) -> String {
-    if export.is_one_file { String::new() } else { format!("part-{label}-{number:05}.{}", encoding.extension()) }
+    // A table's folder has the files of many exports.
+    let own = if Layout::is_in(&export.options) { format!("{:016x}", export.id) } else { "part".into() };
+    if export.is_one_file { String::new() } else { format!("{own}-{label}-{number:05}.{}", encoding.extension()) }
 }
 
 fn place_of(destination: &Location, name: &str) -> Result<Location> {

@@ -54,7 +54,7 @@ pub async fn find(
     pool_bytes: usize,
     warn: Option<Warn>,
 ) -> model::Result<FoundFiles> {
-    let is_table = table::is_table(&request.options);
+    let is_table = request.paths.iter().any(|path| table::format_of(path, &request.options).is_some());
     if is_table {
         table::check_version(version)?;
     }

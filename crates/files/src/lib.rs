@@ -50,5 +50,6 @@ pub use scan::scan;
 pub use sealed::seal;
 pub use sources::{Warn, digest, list};
 pub use store::{File, Format, Location, Place};
+pub use table::Append;
 pub use table_formats::is_forbidden;
 pub use writer::{Encoded, Encoding, FILE_BYTES, FileWriter, mark_unfinished, withdraw};

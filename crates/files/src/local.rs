@@ -189,6 +189,11 @@ impl Unfinished {
         sync_folders(destination).inspect_err(|_| drop(fs::remove_file(destination)))
     }
 
+    /// Gives it its name in the place of any other file.
+    pub fn replace(self) -> io::Result<()> {
+        fs::rename(&self.path, &self.destination)
+    }
+
     /// For file systems without hard links. A hidden file keeps rivals out between the look and the renaming.
     fn rename_if_free(&self) -> io::Result<()> {
         let name = self.destination.file_name().unwrap_or_default().display();

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     fs,
-    io::Write,
+    io::{self, ErrorKind, Write},
     os::unix::fs::PermissionsExt,
     sync::Arc,
 };
@@ -33,6 +33,18 @@ use crate::{
 const PART_BYTES: usize = 10 << 20;
 const LEAST_PART_BYTES: usize = 5 << 20;
 
+/// S3 takes 10,000 parts of up to 5 GiB. A part is held in memory, and some stores want all of one size. So only the last
+/// fifth of them grow: they double ten times, which is enough for 2 TiB.
+const EQUAL_PARTS: usize = 8000;
+const PARTS_PER_DOUBLING: usize = 200;
+const MOST_PART_BYTES: usize = 5 << 30;
+
+/// The size of the part with this number, counted from zero.
+fn part_bytes(first_bytes: usize, number: usize) -> usize {
+    let doublings = number.checked_sub(EQUAL_PARTS).map_or(0, |later| 1 + later / PARTS_PER_DOUBLING);
+    (first_bytes << doublings.min(16)).min(MOST_PART_BYTES)
+}
+
 /// The context of an error after which the file may have its name, or may yet get it.
 #[derive(Debug)]
 pub struct MayExist;
@@ -41,6 +53,22 @@ impl std::fmt::Display for MayExist {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("it may exist all the same")
     }
+}
+
+#[derive(Debug)]
+struct NameTaken;
+
+impl std::fmt::Display for NameTaken {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("it exists already")
+    }
+}
+
+impl std::error::Error for NameTaken {}
+
+/// Whether this cause of a failure is that somebody else has made a file of the name.
+pub(crate) fn is_taken(cause: &(dyn std::error::Error + 'static)) -> bool {
+    cause.is::<NameTaken>() || cause.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == ErrorKind::AlreadyExists)
 }
 
 pub struct NewFile {
@@ -174,7 +202,7 @@ impl NewFile {
     pub(crate) fn memory_bytes(&self) -> usize {
         match &self.sink {
             Sink::Local(..) => 0,
-            Sink::S3(upload) => (upload.part_bytes * (upload.most_sending + 1)).min(self.bytes as usize),
+            Sink::S3(upload) => (upload.part_bytes() * (upload.most_sending + 1)).min(self.bytes as usize),
         }
     }
 }
@@ -192,7 +220,7 @@ struct Upload {
     /// A request whose answer is lost may have made the object, and its repetition then finds the name taken. Another
     /// writer's object may have the same bytes, so ours is known by this random mark.
     mark: String,
-    part_bytes: usize,
+    first_part_bytes: usize,
     most_sending: usize,
     /// Less than a part.
     held: VecDeque<Bytes>,
@@ -205,22 +233,30 @@ struct Upload {
 
 impl Upload {
     fn new(store: Arc<AmazonS3>, path: Path, location: &Location) -> Self {
-        let (part_bytes, most_sending) =
+        let (first_part_bytes, most_sending) =
             if location.fence.is_some() { (LEAST_PART_BYTES, 1) } else { (PART_BYTES, REQUESTS) };
         let (mark, (held, held_bytes, id, sending, sent)) = (rand::random::<u64>().to_string(), Default::default());
-        Self { store, path, mark, part_bytes, most_sending, held, held_bytes, id, sending, sent }
+        Self { store, path, mark, first_part_bytes, most_sending, held, held_bytes, id, sending, sent }
+    }
+
+    /// That of the next part.
+    fn part_bytes(&self) -> usize {
+        part_bytes(self.first_part_bytes, self.sent.len() + self.sending.len())
     }
 
     async fn write(&mut self, bytes: Vec<u8>) -> Result<()> {
         self.held_bytes += bytes.len();
         self.held.push_back(bytes.into_boxed_slice().into());
-        while self.held_bytes >= self.part_bytes {
-            self.send_part(self.part_bytes).await?;
+        while self.held_bytes >= self.part_bytes() {
+            self.send_part(self.part_bytes()).await?;
         }
         Ok(())
     }
 
     async fn send_part(&mut self, bytes: usize) -> Result<()> {
+        if bytes > self.first_part_bytes {
+            self.most_sending = 1;
+        }
         self.wait_until_sending(self.most_sending - 1).await?;
         let options = self.attributes().into();
         let id = match &mut self.id {
@@ -272,7 +308,7 @@ impl Upload {
         let was_answered = !error.chain().any(|cause| cause.is::<HttpError>());
         match self.store.get_opts(&self.path, GetOptions { head: true, ..Default::default() }).await {
             Ok(found) if found.attributes.get(&own_mark::IN_S3).is_some_and(|value| **value == *self.mark) => Ok(()),
-            Ok(_) => bail!("it exists already"),
+            Ok(_) => bail!(NameTaken),
             Err(object_store::Error::NotFound { .. }) if was_answered => Err(error),
             Err(_) => Err(error.context(MayExist)),
         }
@@ -295,6 +331,17 @@ impl Drop for Upload {
     }
 }
 
+/// For a small file that may exist. Readers see the old one or the new.
+pub(crate) async fn replace(location: &Location, bytes: Bytes) -> Result<()> {
+    match &location.place {
+        Place::Local(path) => block_in_place(|| {
+            let (unfinished, mut file) = Unfinished::beside(location.root(), path.clone(), 0)?;
+            Ok(file.write_all(&bytes).and_then(|()| file.sync_all()).and_then(|()| unfinished.replace())?)
+        }),
+        Place::S3(store, path) => Ok(store.put(path, bytes.into()).await.map(drop)?),
+    }
+}
+
 pub async fn delete(location: &Location) -> Result<()> {
     let deleted = match &location.place {
         Place::Local(path) => block_in_place(|| crate::local::delete(path)).map_err(anyhow::Error::from),
@@ -314,4 +361,69 @@ pub async fn delete_all(made: &[Location]) -> bool {
 
 fn unwritten(location: &Location) -> String {
     format!("cannot write {location}")
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::{Router, extract::Request, http::Method};
+    use futures::future::select;
+    use hyper_util::{rt::TokioIo, service::TowerToHyperService};
+    use model::files::{DeclaredLocation, StoreSettings};
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    const MOST_PARTS: usize = 10_000;
+
+    #[test]
+    fn the_parts_that_s3_takes_hold_two_tebibytes() {
+        for first_bytes in [LEAST_PART_BYTES, PART_BYTES] {
+            let sizes = Vec::from_iter((0..MOST_PARTS).map(|number| part_bytes(first_bytes, number)));
+            assert!(sizes.iter().sum::<usize>() > 1_950 << 30 && sizes.iter().all(|&bytes| bytes <= 5 << 30));
+        }
+    }
+
+    /// Its first parts have one byte, so it is as a file of 200 GiB.
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_file_of_four_times_as_many_first_parts_arrives_whole() {
+        let parts = Arc::new(Mutex::new(BTreeMap::<usize, Bytes>::new()));
+        let received = parts.clone();
+        let answer = move |request: Request| async move {
+            let (head, body) = request.into_parts();
+            let number = head.uri.query().and_then(|it| it.split('&').find_map(|it| it.strip_prefix("partNumber=")));
+            let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            received.lock().extend(number.map(|it| (it.parse().unwrap(), body)));
+            (
+                [("etag", "e")],
+                if head.method == Method::POST { "<R><UploadId>u</UploadId><ETag>e</ETag></R>" } else { "" },
+            )
+        };
+        let (listener, service) =
+            (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), Router::new().fallback(answer));
+        let settings =
+            StoreSettings([("endpoint".into(), format!("http://{}", listener.local_addr().unwrap()))].into());
+        let serve = async {
+            while let Ok((socket, _)) = listener.accept().await {
+                let service = TowerToHyperService::new(service.clone());
+                memory::spawn(
+                    TheNode,
+                    hyper::server::conn::http1::Builder::new().serve_connection(TokioIo::new(socket), service),
+                );
+            }
+        };
+        let bytes = Vec::from_iter((0..4 * MOST_PARTS).map(|at| at as u8));
+        let upload = async {
+            let root = Location::declared(&DeclaredLocation::new("a".into(), "s3://a", settings).unwrap(), 0).unwrap();
+            let mut file = NewFile::create(root.join("b").unwrap()).unwrap();
+            if let Sink::S3(upload) = &mut file.sink {
+                (upload.first_part_bytes, upload.most_sending) = (1, REQUESTS);
+            }
+            file.write(bytes.clone()).await.unwrap();
+            file.finish(&mut Vec::new()).await.unwrap();
+        };
+        select(Box::pin(serve), Box::pin(upload)).await;
+        let parts = parts.lock();
+        assert!(parts.keys().copied().eq(1..=parts.len()) && parts.len() <= MOST_PARTS);
+        assert!(parts.values().flatten().eq(&bytes));
+    }
 }

@@ -26,7 +26,7 @@ use hyper::{body::Frame, header::HeaderName};
 use model::files::StoreSettings;
 use object_store::{
     ClientOptions, HeaderValue,
-    aws::{AmazonS3, AmazonS3Builder},
+    aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey},
     client::{
         HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody, HttpService,
         SpawnService,
@@ -50,25 +50,32 @@ const PIECE_BYTES: usize = 64 << 10;
 const SOCKET_BYTES: usize = 4 << 20;
 const SLOWEST_BYTES_PER_SECOND: usize = 16 << 10;
 
-/// For the command line, which takes its settings from the variables `AWS_*`.
+/// For the command line, which takes its settings from the variables `AWS_*`. If those name no source of credentials, it
+/// signs nothing, where the library would ask the machine's metadata service.
 pub fn from_environment(bucket: &str) -> Result<Arc<AmazonS3>> {
     let client = Client { http: builder().build()?, hides_refusals: false, silence: SILENCE };
     let connector = Connector(HttpClient::new(client));
-    Ok(Arc::new(AmazonS3Builder::from_env().with_bucket_name(bucket).with_http_connector(connector).build()?))
+    let (mut store, variable) = (AmazonS3Builder::from_env(), |name| std::env::var(name).ok());
+    let has = |key| store.get_config_value(&key).is_some();
+    let has_source = {
+        use AmazonS3ConfigKey::*;
+        has(AccessKeyId)
+            || has(SecretAccessKey)
+            || has(WebIdentityTokenFile) && has(RoleArn)
+            || has(ContainerCredentialsRelativeUri)
+            || has(ContainerCredentialsFullUri) && has(ContainerAuthorizationTokenFile)
+            || variable("AWS_EC2_METADATA_DISABLED").is_some_and(|it| it.eq_ignore_ascii_case("false"))
+    };
+    if !has_source {
+        store = store.with_skip_signature(true).with_access_key_id("").with_secret_access_key("");
+    }
+    Ok(Arc::new(store.with_bucket_name(bucket).with_http_connector(connector).build()?))
 }
 
 /// For a node. It reads no variable, and without keys it signs nothing.
 pub fn declared(bucket: &str, settings: &StoreSettings) -> Result<Arc<AmazonS3>> {
-    static SHARED: OnceLock<reqwest::Client> = OnceLock::new();
-    let http = match SHARED.get() {
-        Some(http) => http,
-        None => {
-            let http = builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build()?;
-            SHARED.get_or_init(|| http)
-        }
-    };
     // The threads that work on rows have no sockets.
-    let client = Client { http: http.clone(), hides_refusals: true, silence: SILENCE };
+    let client = Client { http: of_nodes()?.clone(), hides_refusals: true, silence: SILENCE };
     let connector = Connector(HttpClient::new(SpawnService::new(client, own_runtime()?.clone())));
     // Keys are always given, if only empty ones, since the library would otherwise ask the machine's metadata service.
     let mut store = AmazonS3Builder::new()
@@ -85,6 +92,16 @@ pub fn declared(bucket: &str, settings: &StoreSettings) -> Result<Arc<AmazonS3>>
         store = store.with_token(token);
     }
     Ok(Arc::new(store.build()?))
+}
+
+/// It uses no proxy, and follows no redirect.
+pub fn of_nodes() -> Result<&'static reqwest::Client> {
+    static SHARED: OnceLock<reqwest::Client> = OnceLock::new();
+    if let Some(http) = SHARED.get() {
+        return Ok(http);
+    }
+    let http = builder().no_proxy().redirect(reqwest::redirect::Policy::none()).build()?;
+    Ok(SHARED.get_or_init(|| http))
 }
 
 fn builder() -> reqwest::ClientBuilder {

@@ -11,7 +11,8 @@ use model::{
 use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use transport::Secret;
 
-const CREDENTIALS: [&str; 3] = ["access_key_id", "secret_access_key", "session_token"];
+const CREDENTIALS: [&str; 5] =
+    ["access_key_id", "secret_access_key", "session_token", "catalog_token", "catalog_credential"];
 
 /// The setting that stands for them. No statement can give it.
 const SEALED: &str = "sealed";
@@ -26,6 +27,9 @@ pub(crate) fn use_secret(secret: &Secret) {
 
 /// For settings that have been checked. Credentials that cannot be sealed are refused, so that none reaches a disk in the clear.
 pub fn seal(StoreSettings(settings): &mut StoreSettings, version: ClusterVersion) -> Result<()> {
+    if settings.contains_key("catalog") {
+        crate::table::check_version(version)?;
+    }
     let credentials = BTreeMap::from_iter(CREDENTIALS.iter().filter_map(|&name| settings.remove_entry(name)));
     if credentials.is_empty() {
         return Ok(());
@@ -68,7 +72,9 @@ pub(crate) fn opened(location: &DeclaredLocation) -> Result<StoreSettings> {
     Ok(StoreSettings(settings))
 }
 
-/// The seal covers it, so that nobody who can change the catalog's files has the credentials sent elsewhere.
-fn endpoint(settings: &BTreeMap<String, String>) -> Aad<&str> {
-    Aad::from(settings.get("endpoint").map_or("", String::as_str))
+/// The seal covers the addresses, so that nobody who can change the catalog's files has the credentials sent elsewhere.
+fn endpoint(settings: &BTreeMap<String, String>) -> Aad<String> {
+    let further =
+        ["catalog", "oauth_endpoint"].into_iter().filter_map(|name| Some(format!(" {name}={}", settings.get(name)?)));
+    Aad::from(settings.get("endpoint").cloned().into_iter().chain(further).collect::<String>())
 }

@@ -54,7 +54,7 @@ pub enum Moment {
 /// A document of JSON takes up to this many times its text once it is parsed.
 const PARSED_TIMES: usize = 16;
 
-fn parse_json(text: &[u8]) -> Result<serde_json::Value> {
+pub fn parse_json(text: &[u8]) -> Result<serde_json::Value> {
     memory::check_room(PARSED_TIMES * text.len())?;
     Ok(serde_json::from_slice(text)?)
 }

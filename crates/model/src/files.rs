@@ -22,7 +22,7 @@ pub struct DeclaredLocation {
     pub grants: Vec<Grant>,
 }
 
-/// How S3 is reached. It holds credentials, so it is never shown.
+/// How S3 and an Iceberg catalog are reached. It holds credentials, so it is never shown.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoreSettings(pub BTreeMap<String, String>);
 
@@ -59,24 +59,36 @@ impl DeclaredLocation {
             let host = url.strip_prefix("https://").or(url.strip_prefix("http://"));
             host.is_some_and(|host| !host.is_empty() && is_host(host.strip_suffix('/').unwrap_or(host)))
         };
-        let has = |name| settings.contains_key(name);
-        Err(invalid(if !self.is_in_s3() && !settings.is_empty() {
-            "only a location in S3 has settings".into()
-        } else if !settings.keys().all(|name| StoreSettings::NAMES.contains(&name.as_str())) {
-            format!("the settings of a location are {}", StoreSettings::NAMES.join(", "))
-        } else if settings.values().map(String::len).sum::<usize>() > StoreSettings::MOST_BYTES {
-            format!("the settings of a location may take {} bytes", StoreSettings::MOST_BYTES)
-        } else if !settings.values().all(|value| value.bytes().all(|it| it.is_ascii_graphic())) {
-            "the settings of a location must be ASCII, without spaces".into()
-        } else if !settings.get("endpoint").is_none_or(is_endpoint) {
-            "an endpoint must be https://host or http://host, with an optional port".into()
-        } else if !settings.get("region").is_none_or(|it| is_host(it) && !it.contains(':')) {
-            "a region is a name such as eu-west-1".into()
-        } else if has("access_key_id") != has("secret_access_key") || has("session_token") && !has("access_key_id") {
-            "access_key_id and secret_access_key must be given together".into()
-        } else {
-            return Ok(());
-        }))
+        let is_address = |url: &String| {
+            let host_bytes = url.match_indices('/').nth(2).map_or(url.len(), |it| it.0);
+            is_endpoint(&url[..host_bytes].into()) && !url.contains(['?', '#'])
+        };
+        let (has, names) =
+            (|name| settings.contains_key(name), [&StoreSettings::NAMES[..], &StoreSettings::OF_CATALOG].concat());
+        Err(invalid(
+            if !self.is_in_s3() && !settings.keys().all(|name| StoreSettings::OF_CATALOG.contains(&name.as_str())) {
+                "only a location in S3 has settings, but for those of a catalog".into()
+            } else if !settings.keys().all(|name| names.contains(&name.as_str())) {
+                format!("the settings of a location are {}", names.join(", "))
+            } else if !has("catalog") && StoreSettings::OF_CATALOG.into_iter().any(has) {
+                "the settings of a catalog need its address, which is called catalog".into()
+            } else if !["catalog", "oauth_endpoint"].into_iter().filter_map(|name| settings.get(name)).all(is_address) {
+                "a catalog's address must be https://host or http://host, with an optional port and path".into()
+            } else if settings.values().map(String::len).sum::<usize>() > StoreSettings::MOST_BYTES {
+                format!("the settings of a location may take {} bytes", StoreSettings::MOST_BYTES)
+            } else if !settings.values().all(|value| value.bytes().all(|it| it.is_ascii_graphic())) {
+                "the settings of a location must be ASCII, without spaces".into()
+            } else if !settings.get("endpoint").is_none_or(is_endpoint) {
+                "an endpoint must be https://host or http://host, with an optional port".into()
+            } else if !settings.get("region").is_none_or(|it| is_host(it) && !it.contains(':')) {
+                "a region is a name such as eu-west-1".into()
+            } else if has("access_key_id") != has("secret_access_key") || has("session_token") && !has("access_key_id")
+            {
+                "access_key_id and secret_access_key must be given together".into()
+            } else {
+                return Ok(());
+            },
+        ))
     }
 
     pub fn is_in_s3(&self) -> bool {
@@ -91,12 +103,29 @@ impl DeclaredLocation {
         }
     }
 
+    pub fn has_catalog(&self) -> bool {
+        self.settings.get("catalog").is_some()
+    }
+
+    /// The name of a table, if the path is `catalog://location/table` with this location's name.
+    pub fn table_in_catalog<'a>(&self, path: &'a str) -> Option<&'a str> {
+        let name = path.strip_prefix(CATALOG_SCHEME)?.strip_prefix(&self.name)?.strip_prefix('/')?;
+        (self.has_catalog() && is_plain_path(name) && !name.contains('/')).then_some(name)
+    }
+
+    pub fn holds(&self, path: &str) -> bool {
+        self.below(path).or(self.table_in_catalog(path)).is_some()
+    }
+
     pub fn allows(&self, actor: &crate::role::Actor, access: Access) -> bool {
         self.grants
             .iter()
             .any(|grant| grant.access == access && grant.user.is_none_or(|id| actor.inherited.contains(&id)))
     }
 }
+
+/// How the path of a table in a location's catalog begins.
+pub const CATALOG_SCHEME: &str = "catalog://";
 
 /// Whether each of its parts is one step down.
 fn is_plain_path(path: &str) -> bool {
@@ -109,6 +138,18 @@ fn invalid(message: impl Into<String>) -> Error {
 
 impl StoreSettings {
     const NAMES: [&str; 5] = ["endpoint", "region", "access_key_id", "secret_access_key", "session_token"];
+
+    /// These came with `ClusterVersion::V8`.
+    const OF_CATALOG: [&str; 8] = [
+        "catalog",
+        "namespace",
+        "warehouse",
+        "catalog_prefix",
+        "catalog_token",
+        "catalog_credential",
+        "oauth_endpoint",
+        "oauth_scope",
+    ];
 
     /// Every node keeps all locations in memory. A session token may take two kilobytes.
     const MOST_BYTES: usize = 4096;

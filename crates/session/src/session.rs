@@ -359,9 +359,12 @@ impl Session {
             self.cursors.check_room(&cursor.name)?;
         }
         self.transaction.work.start(self.settings.read_only);
+        self.transaction.is_one_statement =
+            !self.is_in_script && !matches!(self.block, Block::Explicit { .. }) && !self.batch_writes();
         let request = self.request();
         let work = request.execute(&mut self.transaction, parsed, parameters);
-        let mut outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
+        let outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let (append, mut outcome) = (self.transaction.append.take(), outcome?);
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);
         if let Some(cursor) = parsed.declares() {
@@ -370,6 +373,9 @@ impl Session {
         }
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
+        if let Some(append) = append {
+            Box::pin(append.commit()).await?;
+        }
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement(&request.caller.scope).await?;
             self.has_committed_early = parsed.may_run_again() && self.is_between_batches();

@@ -156,11 +156,13 @@ impl Request {
             }
             Statement::Export { query, columns, path, options } => {
                 let location = self.locate(&run.view, std::slice::from_ref(&path), Access::Write)?;
-                let rows = run.export(query, columns, location, path, options).await;
+                let written = run.export(query, columns, location, path, options, transaction.is_one_statement).await;
                 transaction.work.note_read(&run.tables);
                 transaction.work.check_one_snapshot()?;
                 transaction.work.is_interactive = true;
-                Ok(Outcome::Done { tag: "COPY", rows: Some(rows?) })
+                let (rows, append) = written?;
+                transaction.append = append.map(Box::new);
+                Ok(Outcome::Done { tag: "COPY", rows: Some(rows) })
             }
             Statement::Derived(command) => Box::pin(derived::perform(run, &mut transaction.work, command)).await,
             // Anybody may cancel their own statements, and an administrator anybody's.

@@ -15,13 +15,17 @@ pub struct UserTransaction {
     right: Option<Right>,
     /// It has changed a table of which its role may not read every row.
     pub has_written_blindly: bool,
+    /// Its present statement is all of it, and so may commit outside the cluster.
+    pub is_one_statement: bool,
+    /// To an Iceberg table. It commits when its statement can no longer be canceled.
+    pub append: Option<Box<system::Append>>,
 }
 
 impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, listing: None, right: None, has_written_blindly: false }
+        Self { work, listing: None, right: None, has_written_blindly: false, is_one_statement: false, append: None }
     }
 
     /// As `Transaction::view`.

@@ -165,6 +165,11 @@ pub trait Schema {
         Ok(None)
     }
 
+    /// Whether the user may read a location of this name that has an Iceberg catalog.
+    fn is_lake_catalog(&self, _name: &str) -> bool {
+        false
+    }
+
     /// Its schema is one of `SYSTEM_SCHEMAS`.
     fn system_table(&self, name: &FullName) -> Option<SystemTable>;
 }

@@ -304,6 +304,13 @@ impl Schema for Visible<'_> {
         Ok(Some(found.clone()))
     }
 
+    fn is_lake_catalog(&self, name: &str) -> bool {
+        let (actor, mut all) = (self.facts.actor, self.facts.view.snapshot.locations().iter());
+        all.any(|it| {
+            it.name == name && it.has_catalog() && (actor.is_admin() || it.allows(actor, model::files::Access::Read))
+        })
+    }
+
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
         if name.schema != "shardline" {
             return None;

@@ -27,7 +27,7 @@ mod vitals;
 
 pub use bind::{Authority, bind};
 pub use caller::{Caller, Viewer};
-pub use files::Warn;
+pub use files::{Append, Warn};
 pub use history::History;
 pub use naming::with_node_names;
 pub use node::System;

@@ -22,6 +22,17 @@ impl ParquetFile {
         Extremes { has_nulls, has_values: self.may_have_values(group, own), range: self.range(group, own, to) }
     }
 
+    /// Of the whole file.
+    pub fn nulls(&self, own: usize) -> Option<u64> {
+        (0..self.footer().num_row_groups()).map(|group| self.chunk(group, own)?.statistics()?.null_count_opt()).sum()
+    }
+
+    pub fn whole_range(&self, own: usize, to: &ParquetColumn) -> Option<(Value, Value)> {
+        let groups = (0..self.footer().num_row_groups()).filter(|&group| self.may_have_values(group, own));
+        let ranges = groups.map(|group| self.range(group, own, to)).collect::<Option<Vec<_>>>()?;
+        ranges.into_iter().reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
+    }
+
     pub(super) fn may_have_values(&self, group: usize, own: usize) -> bool {
         let rows = self.footer().row_group(group).num_rows() as u64;
         let statistics = self.chunk(group, own).and_then(ColumnChunkMetaData::statistics);

@@ -5,13 +5,13 @@ use std::{collections::HashMap, sync::Arc};
 use anyhow::Result;
 use arrow::{
     array::RecordBatch,
-    datatypes::{Field, Schema, SchemaRef},
+    datatypes::{DataType, Field, Schema, SchemaRef},
 };
 use formats::columns::{self, TYPE_KEY};
 use model::{TableColumn, Type};
 use parquet::{
     arrow::{
-        ArrowSchemaConverter, ArrowWriter,
+        ArrowSchemaConverter, ArrowWriter, PARQUET_FIELD_ID_META_KEY,
         arrow_writer::{
             ArrowColumnChunk, ArrowColumnWriter, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
         },
@@ -40,6 +40,8 @@ pub struct ParquetLayout {
     pub types: Vec<Type>,
     /// One of `COLUMN_BYTES`.
     column_bytes: usize,
+    /// Its files are an Iceberg table's.
+    is_of_table: bool,
 }
 
 /// Makes one row group.
@@ -68,7 +70,32 @@ impl ParquetLayout {
         let root = Node::group_type_builder(ROOT_NAME).with_fields(nodes).build()?.into();
         let column_bytes =
             COLUMN_BYTES.into_iter().find(|it| it * columns.len() <= room_bytes).unwrap_or(COLUMN_BYTES[2]);
-        Ok(Self { schema, root, types: columns.iter().map(|column| column.ty).collect(), column_bytes })
+        Ok(Self {
+            schema,
+            root,
+            types: columns.iter().map(|column| column.ty).collect(),
+            column_bytes,
+            is_of_table: false,
+        })
+    }
+
+    /// For the data files of an Iceberg table. `ids` has each column's field id, and that of a list's items.
+    pub fn of_table(columns: &[TableColumn], ids: &[(i32, Option<i32>)], room_bytes: usize) -> Result<Self> {
+        let numbered = |name: &str, ty: DataType, is_nullable, id: i32| {
+            Field::new(name, ty, is_nullable)
+                .with_metadata(HashMap::from([(PARQUET_FIELD_ID_META_KEY.into(), id.to_string())]))
+        };
+        let field = |(column, &(id, item_id)): (&TableColumn, &(i32, Option<i32>))| {
+            let plain = columns::field(String::new(), column.ty.scalar()).data_type().clone();
+            let ty = item_id.map_or(plain.clone(), |id| DataType::List(numbered("element", plain, true, id).into()));
+            numbered(&column.name, ty, !column.not_null, id)
+        };
+        let schema = Arc::new(Schema::new(Vec::from_iter(columns.iter().zip(ids).map(field))));
+        let plain = ArrowSchemaConverter::new().convert(&schema)?;
+        let nodes =
+            plain.root_schema().get_fields().iter().zip(columns).map(|(node, it)| as_iceberg(node, it.ty.scalar()));
+        let root = Node::group_type_builder(ROOT_NAME).with_fields(nodes.collect::<Result<_>>()?).build()?.into();
+        Ok(Self { schema, root, is_of_table: true, ..Self::new(columns, room_bytes)? })
     }
 
     pub fn encoder_bytes(&self) -> usize {
@@ -87,6 +114,7 @@ impl ParquetLayout {
             .set_dictionary_page_size_limit(PAGE_BYTES);
         let options = ArrowWriterOptions::new()
             .with_properties(properties.build())
+            .with_skip_arrow_metadata(self.is_of_table)
             .with_parquet_schema(SchemaDescriptor::new(self.root.clone()));
         Ok(ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)?.into_serialized_writer()?)
     }
@@ -99,10 +127,19 @@ impl GroupEncoder {
     }
 
     pub fn push(&mut self, batch: &RecordBatch) -> Result<()> {
-        let (ParquetLayout { schema, types, .. }, mut writers) = (&*self.layout, self.leaves.iter_mut());
+        if !self.layout.is_of_table {
+            return self.encode(batch);
+        }
+        columns::for_client(batch.clone(), self.layout.types.as_slice().into())
+            .try_for_each(|lists| self.encode(&lists?))
+    }
+
+    fn encode(&mut self, batch: &RecordBatch) -> Result<()> {
+        let (ParquetLayout { schema, types, is_of_table, .. }, mut writers) = (&*self.layout, self.leaves.iter_mut());
         for ((array, &ty), field) in batch.columns().iter().zip(types).zip(schema.fields()) {
             memory::check()?;
             let stored = match ty.unrounded() == Type::Interval || ty.is_array() || columns::is_sent_as_text(ty) {
+                _ if *is_of_table => arrow::compute::cast(array, field.data_type())?,
                 true => columns::as_text(array, ty),
                 false => arrow::compute::cast(array, field.data_type())?,
             };
@@ -142,6 +179,27 @@ impl ParquetWriter {
     pub fn finish(self) -> Result<Vec<u8>> {
         Ok(self.0.into_inner()?)
     }
+}
+
+/// The node with the marks that Iceberg asks of values of this type, and that the library does not give them.
+fn as_iceberg(node: &Arc<Node>, ty: Type) -> Result<Arc<Node>> {
+    let info = node.get_basic_info();
+    let id = info.has_id().then(|| info.id());
+    if node.is_group() {
+        let fields = node.get_fields().iter().map(|node| as_iceberg(node, ty)).collect::<Result<_>>()?;
+        let group = Node::group_type_builder(info.name()).with_repetition(info.repetition()).with_id(id);
+        return Ok(group.with_logical_type(info.logical_type_ref().cloned()).with_fields(fields).build()?.into());
+    }
+    let plain =
+        |physical| Node::primitive_type_builder(info.name(), physical).with_repetition(info.repetition()).with_id(id);
+    Ok(match ty {
+        Type::Uuid => plain(Physical::FIXED_LEN_BYTE_ARRAY)
+            .with_length(16)
+            .with_logical_type(Some(LogicalType::Uuid))
+            .build()?
+            .into(),
+        _ => node.clone(),
+    })
 }
 
 /// Parquet's own INTERVAL has neither a sign nor microseconds, so ours are text.

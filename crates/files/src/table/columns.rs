@@ -58,12 +58,7 @@ impl<'a> Wanted<'a> {
     }
 
     /// Only the columns at `positions` are looked for.
-    pub fn matched(
-        &self,
-        file: &ParquetFile,
-        positions: &[usize],
-        conversion: Conversion,
-    ) -> Result<Matched> {
+    pub fn matched(&self, file: &ParquetFile, positions: &[usize], conversion: Conversion) -> Result<Matched> {
         let (mut origins, mut columns, stored) = (vec![Origin::Absent; self.fields.len()], Vec::new(), file.fields());
         let has_ids = stored.iter().any(|it| id_of(it).is_some());
         let is_known = |field: &&LakeField| has_ids || !self.uses_ids || !field.stored_names.is_empty();

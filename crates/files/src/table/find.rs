@@ -6,11 +6,11 @@ use anyhow::{Result, bail, ensure};
 use lake::{Moment, Snapshot, iceberg::Metadata};
 use model::{
     ColumnStats, Error, SqlState, TableColumn, TableStats, Type, Value,
-    files::{DeclaredLocation, FileOptions, FileRequest, FileSet, FoundFiles, OtherColumns, Shape},
+    files::{CATALOG_SCHEME, DeclaredLocation, FileOptions, FileRequest, FileSet, FoundFiles, OtherColumns, Shape},
     lake::{LakeField, LakeTable, LakeVersion},
 };
 
-use super::{prune, store::Tables};
+use super::{prune, rest::RestTable, store::Tables};
 use crate::{
     File, OpenFile, Piece, ReadOptions,
     find::{LISTED_FILE_BYTES, SPLITS},
@@ -24,8 +24,12 @@ pub const LISTING_DIVISOR: usize = 2;
 /// A log tells neither the widths of values nor how many differ, so the footers of this many files are read.
 const SAMPLED_FILES: usize = 2;
 
-pub fn is_table(options: &FileOptions) -> bool {
-    options.get("format").is_some_and(|it| ["iceberg", "delta"].contains(&it.to_lowercase().as_str()))
+/// `iceberg` or `delta`, if a statement means a table. All of a catalog's are Iceberg's.
+pub fn format_of(path: &str, options: &FileOptions) -> Option<&'static str> {
+    let given = options
+        .get("format")
+        .and_then(|it| ["iceberg", "delta"].into_iter().find(|name| it.eq_ignore_ascii_case(name)));
+    given.or((!options.contains_key("format") && path.starts_with(CATALOG_SCHEME)).then_some("iceberg"))
 }
 
 /// `earlier` is what the statement has found of the same table. This blocks.
@@ -36,7 +40,8 @@ pub fn find(
     pool_bytes: usize,
 ) -> Result<FoundFiles> {
     let [path] = &request.paths[..] else { bail!(Error::new(SqlState::SYNTAX_ERROR, "a table has one path")) };
-    let is_iceberg = request.options.remove("format").is_some_and(|it| it.eq_ignore_ascii_case("iceberg"));
+    let is_iceberg = format_of(path, &request.options) == Some("iceberg");
+    request.options.remove("format");
     let asked = take_moment(&mut request.options, is_iceberg)?;
     if let Some(name) = request.options.keys().find(|name| !["time_zone", "coerce"].contains(&name.as_str())) {
         bail!(Error::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized")));
@@ -45,7 +50,7 @@ pub fn find(
         (Tables::new(location, pool_bytes / LISTED_FILE_BYTES)?, earlier.map_or(asked, Moment::Fixed));
     let (folder, most_bytes) = (path.strip_suffix('/').unwrap_or(path), pool_bytes / LISTING_DIVISOR);
     let Snapshot { version, columns, mut listed, mut table, .. } = match is_iceberg {
-        true => lake::iceberg::snapshot(&store, &Metadata::at(&store, folder)?, &moment, most_bytes)?,
+        true => lake::iceberg::snapshot(&store, &metadata(&store, folder)?, &moment, most_bytes)?,
         false => lake::delta::snapshot(&store, folder, &moment, most_bytes)?,
     };
     let shape = request.shape.map_or_else(|| own_shape(&columns), Ok)?;
@@ -77,6 +82,14 @@ pub fn find(
         rotation: xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u16,
     };
     Ok(FoundFiles { name, set: Arc::new(set), stats, table: Some((version, prune::pruned)) })
+}
+
+fn metadata(store: &Tables, path: &str) -> Result<Metadata> {
+    let Some(name) = store.declared.table_in_catalog(path) else { return Metadata::at(store, path) };
+    let message = format!("relation \"{}.{name}\" does not exist", store.declared.name);
+    Ok(RestTable::connect(store.declared, name)?
+        .load()?
+        .ok_or_else(|| Error::new(SqlState::UNDEFINED_TABLE, message))?)
 }
 
 fn take_moment(options: &mut FileOptions, is_iceberg: bool) -> Result<Moment> {

@@ -2,15 +2,20 @@
 //!
 //! `find` fixes a snapshot when a statement is bound, and the planner has `prune` drop the files that its filter rules out.
 //! On a node, `columns` says where a file has each column, and `deletes` which of its rows are gone.
+//! `append` commits the files that nodes have written by a `layout`, and `rest` talks to a catalog.
 
+mod append;
 pub mod columns;
 pub mod deletes;
 mod find;
+pub mod layout;
 mod prune;
 pub mod reshape;
+mod rest;
 mod store;
 
-pub use find::{find, is_table};
+pub use append::Append;
+pub use find::{find, format_of};
 pub use prune::may_match;
 
 /// An older build would not understand the plan.

@@ -30,7 +30,7 @@ impl<'a> Tables<'a> {
     }
 
     pub fn locate(&self, path: &str) -> Result<Location> {
-        self.root.join(&self.below(path)?)
+        if path == self.declared.url { Ok(self.root.clone()) } else { self.root.join(&self.below(path)?) }
     }
 
     /// Fails unless it exists.
@@ -104,7 +104,8 @@ impl Store for Tables<'_> {
         let mut listing = match &folder.place {
             Place::Local(_) => folder.file_names(),
             Place::S3(store, key) => {
-                let (first, start) = (key.clone().join(after), format!("{key}/"));
+                let (first, start) =
+                    (key.clone().join(after), if key.as_ref().is_empty() { String::new() } else { format!("{key}/") });
                 let all =
                     if after.is_empty() { store.list(Some(key)) } else { store.list_with_offset(Some(key), &first) };
                 all.map(move |it| Ok(it?.location.as_ref().strip_prefix(&start).unwrap_or_default().into())).boxed()

@@ -1,7 +1,7 @@
 //! The records of manifests and of their lists.
 
 use anyhow::{Context, Result, anyhow};
-use apache_avro::{Reader, types::Value as Datum};
+use apache_avro::{Codec, Reader, Schema, Writer, types::Value as Datum};
 
 /// The library allocates what a file tells it to, up to this part of the memory for a table's listing.
 const BLOCK_DIVISOR: usize = 4;
@@ -19,6 +19,37 @@ pub fn each_record(file: &[u8], mut each: impl FnMut(Part) -> Result<()>) -> Res
         each(Part(&record.map_err(damaged)?))?;
     }
     Ok(())
+}
+
+/// A file of the records that `fill` adds. Its header is our own, since the library's would leave out parts of the schema
+/// that only Iceberg knows.
+pub fn write(
+    schema: &serde_json::Value,
+    about: &[(&str, String)],
+    fill: impl FnOnce(&mut dyn FnMut(Datum) -> Result<()>) -> Result<()>,
+) -> Result<Vec<u8>> {
+    fn put_count(bytes: &mut Vec<u8>, count: usize) {
+        let mut zigzag = count << 1;
+        while zigzag >= 0x80 {
+            bytes.push(zigzag as u8 | 0x80);
+            zigzag >>= 7;
+        }
+        bytes.push(zigzag as u8);
+    }
+    let (own, marker) =
+        ([("avro.schema", schema.to_string()), ("avro.codec", "deflate".into())], rand::random::<[u8; 16]>());
+    let mut header = b"Obj\x01".to_vec();
+    put_count(&mut header, own.len() + about.len());
+    for text in own.iter().chain(about).flat_map(|(key, value)| [*key, value]) {
+        put_count(&mut header, text.len());
+        header.extend(text.bytes());
+    }
+    put_count(&mut header, 0);
+    header.extend(marker);
+    let schema = Schema::parse_str(&own[0].1)?;
+    let mut writer = Writer::append_to_with_codec(&schema, header, Codec::Deflate(Default::default()), marker)?;
+    fill(&mut |record| Ok(writer.append_value(record).map(drop)?))?;
+    Ok(writer.into_inner()?)
 }
 
 /// A record or any value within it. A field that is missing is NULL.

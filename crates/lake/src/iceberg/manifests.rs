@@ -10,9 +10,9 @@ use model::{
 };
 
 use super::{
-    Metadata,
+    Metadata, Transform,
     avro::{self, Part},
-    schema::{self, PartitionField, Transform},
+    schema::{self, PartitionField},
     values,
 };
 use crate::{Moment, Snapshot, Store, missing, unsupported};
@@ -108,7 +108,7 @@ impl Manifest {
     }
 }
 
-fn check_not_encrypted(record: Part) -> Result<()> {
+pub(super) fn check_not_encrypted(record: Part) -> Result<()> {
     if record.get("key_metadata").is_null() { Ok(()) } else { unsupported("an encrypted Iceberg table") }
 }
 

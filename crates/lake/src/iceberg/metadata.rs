@@ -99,7 +99,7 @@ impl Metadata {
     }
 
     /// The last item of a list that passes the test.
-    fn last_in(&self, name: &str, test: impl Fn(&Json) -> bool) -> Result<Option<Json>> {
+    pub(super) fn last_in(&self, name: &str, test: impl Fn(&Json) -> bool) -> Result<Option<Json>> {
         let mut parsed = self.list(name)?.into_iter().rev().map(|raw| parse_json(raw.get().as_bytes()));
         parsed.find(|it| it.as_ref().map_or(true, &test)).transpose()
     }

@@ -7,7 +7,7 @@ use model::{
 };
 use serde_json::Value as Json;
 
-use super::values;
+use super::{Transform, values};
 use crate::{decimal_type, items, number_in, text_in, unsupported};
 
 /// Those of a schema or a struct. `mapping` is the same level of the table's name mapping.
@@ -68,34 +68,9 @@ pub struct PartitionField {
     pub transform: Transform,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub enum Transform {
-    Identity,
-    Bucket(u32),
-    Truncate(u32),
-    Year,
-    Month,
-    Day,
-    Hour,
-    Void,
-    /// A reader needs to know no transform.
-    Unknown,
-}
-
 impl PartitionField {
     pub fn parse(json: &Json) -> Result<Self> {
-        let name = text_in(json, "transform")?;
-        let argument = |start| name.strip_prefix(start)?.strip_suffix(']')?.parse().ok().filter(|&it: &u32| it > 0);
-        let transform = match name {
-            "identity" => Transform::Identity,
-            "year" => Transform::Year,
-            "month" => Transform::Month,
-            "day" => Transform::Day,
-            "hour" => Transform::Hour,
-            "void" => Transform::Void,
-            _ if let Some(count) = argument("bucket[") => Transform::Bucket(count),
-            _ => argument("truncate[").map_or(Transform::Unknown, Transform::Truncate),
-        };
+        let transform = Transform::parse(text_in(json, "transform")?);
         let only = if let [only] = items(&json["source-ids"]) { only.as_i64() } else { None };
         Ok(Self { source: json["source-id"].as_i64().or(only).map(i32::try_from).transpose()?, transform })
     }

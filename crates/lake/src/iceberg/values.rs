@@ -6,7 +6,7 @@ use model::{Float, Type, Value};
 
 use crate::parse_value;
 
-const MICROS_PER_DAY: i64 = 86_400_000_000;
+pub const MICROS_PER_DAY: i64 = 86_400_000_000;
 
 /// None for a type whose bounds prove nothing. Those of floats leave out NaN, and writers disagree on the order of UUIDs.
 /// A bound keeps the length of the type that the column had when it was written.
@@ -20,6 +20,20 @@ pub fn from_bound(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::TimestampTz | Type::Time => Value::Int(wide?),
         Type::Numeric(_) => Value::Numeric(digits(bytes)?),
         Type::Text => Value::Text(str::from_utf8(bytes).ok()?.into()),
+        _ => return None,
+    })
+}
+
+pub fn to_bound(value: &Value, ty: Type) -> Option<Vec<u8>> {
+    Some(match value {
+        Value::Boolean(is_true) => vec![(*is_true).into()],
+        Value::Int(number) if matches!(ty, Type::Integer | Type::Date) => (*number as i32).to_le_bytes().into(),
+        Value::Int(number) => number.to_le_bytes().into(),
+        Value::Float(number) if ty == Type::Real => (number.0 as f32).to_le_bytes().into(),
+        Value::Float(number) => number.0.to_le_bytes().into(),
+        Value::Numeric(digits) => decimal_bytes(*digits),
+        Value::Text(text) => text.as_bytes().into(),
+        Value::Bytes(bytes) if ty != Type::Uuid => bytes.clone(),
         _ => return None,
     })
 }

@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use model::{
     Error, Expr, Result, SqlState, TableColumn, Value,
-    files::{FileOptions, FileRequest, OtherColumns, Shape},
+    files::{CATALOG_SCHEME, FileOptions, FileRequest, OtherColumns, Shape},
     logical::{Logical, Source},
 };
 use sqlparser::ast;
@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     bind::resolve::check_unique,
-    parse::{identifier, sql_type},
+    parse::{Name, identifier, sql_type},
 };
 
 impl QueryBinder<'_> {
@@ -31,11 +31,46 @@ impl QueryBinder<'_> {
         let Some(format @ ("parquet" | "csv" | "json" | "iceberg" | "delta")) = function.strip_prefix("read_") else {
             return Ok(None);
         };
-        let listed = alias.as_ref().map(listed_columns).transpose()?.flatten();
         let mut request = self.file_arguments(function, args)?;
         if request.options.insert("format".into(), format.into()).is_some() {
             return fail(SqlState::SYNTAX_ERROR, format!("{function} has no option \"format\""));
         }
+        self.files_as_relation(request, function, alias).map(Some)
+    }
+
+    /// None unless the name's schema is a location with an Iceberg catalog. A stored view has bound its names already.
+    pub(super) fn table_of_lake(&mut self, name: &Name, alias: &Option<ast::TableAlias>) -> Result<Option<Relation>> {
+        let is_in_view = !self.resolver.open_views.is_empty() || self.schema.is_being_restored();
+        let is_catalog = |it: &&String| {
+            !is_in_view && !model::SYSTEM_SCHEMAS.contains(&it.as_str()) && self.schema.is_lake_catalog(it)
+        };
+        let Some(schema) = name.schema.as_ref().filter(is_catalog) else { return Ok(None) };
+        self.resolver.check_database(name)?;
+        let path = format!("{CATALOG_SCHEME}{schema}/{}", name.name);
+        let instead = format!("Write read_iceberg('{path}')");
+        if self.schema.has_schema(schema) {
+            // Whoever may make a schema could otherwise slip a table of their own into the queries of others.
+            let message = format!("\"{schema}\" is both a schema and a location with a catalog");
+            return Err(
+                Error::new(SqlState::DUPLICATE_SCHEMA, message).with_hint(format!("{instead}, or rename the schema."))
+            );
+        } else if self.resolver.defined_view.is_some() {
+            let error = Error::unsupported("the name of a catalog's table in a view");
+            return Err(error.with_hint(format!("{instead} AS t (id bigint, name text).")));
+        }
+        let options = self.with_time_zone(&FileOptions::from([("format".into(), "iceberg".into())]));
+        self.note_read_as_caller();
+        self.files_as_relation(FileRequest { paths: vec![path], options, shape: None }, &name.name, alias).map(Some)
+    }
+
+    /// It is called `function` unless it has an alias.
+    fn files_as_relation(
+        &mut self,
+        mut request: FileRequest,
+        function: &str,
+        alias: &Option<ast::TableAlias>,
+    ) -> Result<Relation> {
+        let listed = alias.as_ref().map(listed_columns).transpose()?.flatten();
         request.shape = listed.clone().map(|columns| shape(columns, Vec::new(), OtherColumns::Ignored));
         // A view is defined, saved and restored without its files, which may come and go.
         let (found, columns) = match (&self.resolver.defined_view, &listed) {
@@ -69,7 +104,7 @@ impl QueryBinder<'_> {
             },
             None => Logical::Values { columns, rows: Vec::new() },
         };
-        Ok(Some(Relation { plan, scope: Scope::of_table(label, fields), order: RowOrder::default() }))
+        Ok(Relation { plan, scope: Scope::of_table(label, fields), order: RowOrder::default() })
     }
 
     /// Paths, and then options as in `delimiter => ';'`.

@@ -116,6 +116,9 @@ impl QueryBinder<'_> {
             let order = order.renamed(&renaming);
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
+        if let Some(relation) = self.table_of_lake(name, alias)? {
+            return Ok(relation);
+        }
         let (source, named) = self.resolver.source_or_sequence(name)?;
         self.resolver.need_to_read(&named);
         self.note_source(&named);
