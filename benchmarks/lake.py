@@ -26,7 +26,9 @@ Rows = list[tuple[Any, ...]]
 
 def make_tables(data: Path, folder: Path) -> None:
     folder.mkdir(exist_ok=True)
-    catalog = import_module("pyiceberg.catalog.sql").SqlCatalog("c", uri=f"sqlite:///{folder}/c.db", warehouse=str(folder))
+    catalog = import_module("pyiceberg.catalog.sql").SqlCatalog(
+        "c", uri=f"sqlite:///{folder}/c.db", warehouse=str(folder)
+    )
     catalog.create_namespace_if_not_exists("s")
     for file in data.glob("*.parquet"):
         if not catalog.table_exists(f"s.{file.stem}"):
@@ -65,7 +67,9 @@ def compare(nodes: list[dict[str, Any]], folder: Path, queries: list[Path], thre
     for query in queries:
         seconds: tuple[list[float], list[float]] = [], []
         for _ in range(runs):
-            own, found = timed(lambda sql: ours.execute(sql.encode()).fetchall(), query.read_text(), lambda: cpu_seconds(pids))
+            own, found = timed(
+                lambda sql: ours.execute(sql.encode()).fetchall(), query.read_text(), lambda: cpu_seconds(pids)
+            )
             other, wanted = timed(lambda sql: theirs.execute(sql).fetchall(), query.read_text(), time.process_time)
             assert are_equal(found, wanted) or are_equal(sorted(found, key=str), sorted(wanted, key=str)), query
             seconds[0].append(own)

@@ -66,7 +66,8 @@ def commit_deletes(table: Table, spec: int, *files: DataFile) -> None:
     parent, metadata = table.current_snapshot(), table.metadata
     assert parent is not None
     number, sequence = metadata.new_snapshot_id(), metadata.next_sequence_number()
-    manifest, listing = (table.io.new_output(f"{table.location()}/metadata/{it}-{number}.avro") for it in ["m", "snap"])
+    names = [f"{uuid.uuid4()}-m0", f"snap-{number}-0-{uuid.uuid4()}"]
+    manifest, listing = (table.io.new_output(f"{table.location()}/metadata/{name}.avro") for name in names)
     with DeleteManifestWriter(table.specs()[spec], table.schema(), manifest, number, "deflate") as writer:
         for file in files:
             writer.add(ManifestEntry.from_args(status=ManifestEntryStatus.ADDED, snapshot_id=number, data_file=file))
@@ -85,7 +86,7 @@ def commit_deletes(table: Table, spec: int, *files: DataFile) -> None:
 
 
 def delete_file(table: Table, body: bytes, rows: int, beside: DataFile | None, **fields: Any) -> DataFile:
-    path = f"{table.location()}/data/deletes-{uuid.uuid4()}"
+    path = f"{table.location()}/data/deletes-{uuid.uuid4()}.parquet"
     with table.io.new_output(path).create() as output:
         output.write(body)
     fields = {"file_format": FileFormat.PARQUET, "content": DataFileContent.POSITION_DELETES} | fields
@@ -161,7 +162,9 @@ def delta_commit(folder: Path, *actions: dict[str, Any]) -> None:
 
 
 def delta_features(*names: str) -> dict[str, Any]:
-    return {"protocol": {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": names, "writerFeatures": names}}
+    return {
+        "protocol": {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": names, "writerFeatures": names}
+    }
 
 
 def delta_delete_by_vector(folder: Path, add: dict[str, Any], positions: list[int], storage: str) -> dict[str, Any]:
@@ -171,7 +174,12 @@ def delta_delete_by_vector(folder: Path, add: dict[str, Any], positions: list[in
     path.parent.mkdir(exist_ok=True)
     path.write_bytes(b"\1" + framed(vector([0])) + framed(body))
     text = {"i": z85(body), "u": "xy" + z85(name.bytes), "p": path.as_uri()}[storage]
-    descriptor = {"storageType": storage, "pathOrInlineDv": text, "sizeInBytes": len(body), "cardinality": len(positions)}
+    descriptor = {
+        "storageType": storage,
+        "pathOrInlineDv": text,
+        "sizeInBytes": len(body),
+        "cardinality": len(positions),
+    }
     new = add | {"deletionVector": descriptor | ({} if storage == "i" else {"offset": 1 + len(framed(vector([0])))})}
     old = {key: add[key] for key in ["path", "deletionVector", "dataChange"] if add.get(key) is not None}
     delta_commit(folder, {"add": new}, {"remove": old | {"deletionTimestamp": int(time.time() * 1000)}})

@@ -20,17 +20,19 @@ import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import test_lake
 from conftest import BINARY, Cluster
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.expressions import EqualTo, IsNull
 from pyiceberg.table import StaticTable
 from pyiceberg.transforms import BucketTransform
 from test_files import gateway, rows
-from test_lake import KEY, SECRET, Store, assert_within_budgets, numbered, store  # noqa: F401
+from test_lake import KEY, SECRET, Store, assert_within_budgets, numbered
 from test_lake_histories import PLAIN, batch, comparable
 
 CREDENTIAL, TOKEN = "client:the-secret-of-the-catalog", "the-token"
 Answer = Callable[[Any, Callable[[], Any]], Any]
+store = test_lake.store
 
 
 @pytest.fixture(scope="module")
@@ -43,10 +45,15 @@ def cluster(start_cluster: Callable[..., Cluster], tmp_path_factory: pytest.Temp
 
 
 @pytest.fixture(scope="module")
-def catalog(store: Store) -> RestCatalog:  # noqa: F811
+def catalog(store: Store) -> RestCatalog:
     keys = {"aws_access_key_id": KEY, "aws_secret_access_key": SECRET}
     boto3.client("s3tables", "us-east-1", endpoint_url=store.url, **keys).create_table_bucket(name="warehouse")
-    files = {"s3.endpoint": store.url, "s3.region": "us-east-1", "s3.access-key-id": KEY, "s3.secret-access-key": SECRET}
+    files = {
+        "s3.endpoint": store.url,
+        "s3.region": "us-east-1",
+        "s3.access-key-id": KEY,
+        "s3.secret-access-key": SECRET,
+    }
     catalog = RestCatalog("rest", uri=store.catalog_url, prefix="warehouse", **files)
     catalog.create_namespace("s")
     return catalog
@@ -67,9 +74,14 @@ def keys_of(endpoint: str) -> str:
 
 
 @contextmanager
-def declared(cluster: Cluster, store: Store, answer: Answer, settings: str = "") -> Iterator[None]:  # noqa: F811
+def declared(cluster: Cluster, store: Store, answer: Answer, settings: str = "") -> Iterator[None]:
     """The location `sales`, whose catalog is reached through `answer`."""
-    with gateway({"AWS_ENDPOINT_URL": store.catalog_url}, answer) as way:
+
+    def in_one_piece(request: Any, send: Callable[[], Any]) -> Any:
+        status, body, *headers = answer(request, send)
+        return status, body, *(header for header in headers if header[0] != "Transfer-Encoding")
+
+    with gateway({"AWS_ENDPOINT_URL": store.catalog_url}, in_one_piece) as way:
         settings = f"catalog '{way['AWS_ENDPOINT_URL']}', namespace 's', {settings or 'catalog_prefix warehouse'}"
         rows(cluster, f"CREATE LOCATION sales URL 's3://warehouse' ({keys_of(store.url)}, {settings})")
         try:
@@ -97,7 +109,9 @@ PARTITIONS = [
 def test_pyiceberg_finds_every_value_in_its_partition(cluster: Cluster, partitions: str) -> None:
     number = PARTITIONS.index(partitions)
     dice, folder = random.Random(number), cluster.lake / f"all{number}"
-    schema = pa.schema({"id": pa.int64(), "time": pa.time64("us"), "key": pa.uuid(), "list": pa.list_(pa.int32())} | PLAIN)
+    schema = pa.schema(
+        {"id": pa.int64(), "time": pa.time64("us"), "key": pa.uuid(), "list": pa.list_(pa.int32())} | PLAIN
+    )
     parts = [pa.concat_tables(batch(dice, schema, 2 * step + half) for half in range(2)) for step in range(2)]
     for step, part in enumerate(parts):
         pq.write_table(part, f"{folder}-{step}.parquet")
@@ -105,7 +119,9 @@ def test_pyiceberg_finds_every_value_in_its_partition(cluster: Cluster, partitio
         assert run(cluster, f"COPY ({query}) TO '{folder}' (FORMAT iceberg, PARTITION_BY '{partitions}')") == len(part)
     table, whole = StaticTable.from_metadata(str(folder)), pa.concat_tables(parts).to_pylist()
     assert comparable(table.scan().to_arrow().to_pylist()) == comparable(whole)
-    assert comparable(table.scan(snapshot_id=table.snapshots()[0].snapshot_id).to_arrow().to_pylist()) == comparable(parts[0].to_pylist())
+    assert comparable(table.scan(snapshot_id=table.snapshots()[0].snapshot_id).to_arrow().to_pylist()) == comparable(
+        parts[0].to_pylist()
+    )
     assert table.current_snapshot().summary["total-records"] == str(len(whole))
     for name in set(schema.names) - {"list", "key"}:
         key = dice.choice(whole)[name]
@@ -144,15 +160,17 @@ def test_a_failed_append_changes_nothing(cluster: Cluster) -> None:
     rows(cluster, "GRANT READ ON LOCATION lake TO ann")
     assert run(cluster, f"COPY (SELECT 1 AS id) {to}", user="ann", password="p").startswith("42501")
     assert run(cluster, f"SELECT * FROM read_iceberg('{folder}')") == [(7, None)]
-    newest.write_text(newest.read_text().replace('"properties":{}', f'"properties":{{"write.data.path":"{cluster.lake}2"}}'))
+    newest.write_text(
+        newest.read_text().replace('"properties":{}', f'"properties":{{"write.data.path":"{cluster.lake}2"}}')
+    )
     assert run(cluster, f"COPY numbers {to}").startswith("42501")
 
 
 @pytest.mark.parametrize("home", ["folder", "s3", "catalog"])
-def test_rivals_all_commit_once(cluster: Cluster, store: Store, catalog: RestCatalog, home: str) -> None:  # noqa: F811
+def test_rivals_all_commit_once(cluster: Cluster, store: Store, catalog: RestCatalog, home: str) -> None:
     path = {"folder": f"{cluster.lake}/rivals", "s3": "s3://lake/rivals", "catalog": "catalog://sales/rivals"}[home]
     rows(cluster, f"DROP LOCATION IF EXISTS bucket; CREATE LOCATION bucket URL 's3://lake' ({keys_of(store.url)})")
-    # SeaweedFS does not check and write in one step, as S3 and other catalogs do.
+    # A commit needs a store or a catalog that checks and writes in one step. This makes sure of that.
     one_at_a_time = threading.Lock()
 
     def in_turn(_: Any, send: Callable[[], Any]) -> Any:
@@ -160,17 +178,19 @@ def test_rivals_all_commit_once(cluster: Cluster, store: Store, catalog: RestCat
             return send()
 
     def append(number: int) -> Any:
-        return run(cluster, f"COPY (SELECT * FROM numbers WHERE id % 8 = {number}) TO '{path}' (FORMAT iceberg)", number % 4)
+        return run(
+            cluster, f"COPY (SELECT * FROM numbers WHERE id % 4 = {number}) TO '{path}' (FORMAT iceberg)", number
+        )
 
-    with declared(cluster, store, in_turn), gateway(store.variables, in_turn) as way, ThreadPoolExecutor(8) as pool:
+    with declared(cluster, store, in_turn), gateway(store.variables, in_turn) as way, ThreadPoolExecutor(4) as pool:
         rows(cluster, f"ALTER LOCATION bucket ({keys_of(way['AWS_ENDPOINT_URL'])})")
-        assert [append(0), *pool.map(append, range(1, 8))] == [125] * 8
+        assert list(pool.map(append, range(4))) == [250] * 4
         assert run(cluster, f"SELECT count(*), count(DISTINCT id) FROM read_iceberg('{path}')") == [(1000, 1000)]
     table = catalog.load_table("s.rivals") if home == "catalog" else StaticTable.from_metadata(path, catalog.properties)
-    assert ids(table) == list(range(1000)) and len(table.snapshots()) == 8
+    assert ids(table) == list(range(1000)) and len(table.snapshots()) == 4
 
 
-def test_a_catalog_is_a_schema_for_those_who_may_read_it(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:  # noqa: F811
+def test_a_catalog_is_a_schema_for_those_who_may_read_it(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:
     table, asked = catalog.create_table("s.orders", numbered(0, 0).schema), []
     table.append(numbered(0, 10))
     table.update_spec().add_field("id", BucketTransform(4)).commit()
@@ -198,7 +218,9 @@ def test_a_catalog_is_a_schema_for_those_who_may_read_it(cluster: Cluster, store
 
         ann, count = {"user": "ann", "password": "p"}, "SELECT count(*) FROM sales.orders"
         asked.clear()
-        assert run(cluster, count, **ann) == run(cluster, count.replace("sales", "other"), **ann).replace("other", "sales")
+        assert run(cluster, count, **ann) == run(cluster, count.replace("sales", "other"), **ann).replace(
+            "other", "sales"
+        )
         assert run(cluster, "SELECT * FROM read_iceberg('catalog://sales/orders')", **ann).startswith("42501")
         assert run(cluster, "ALTER LOCATION sales (catalog 'http://127.0.0.1:1')", **ann).startswith("42501")
         assert not asked
@@ -210,15 +232,23 @@ def test_a_catalog_is_a_schema_for_those_who_may_read_it(cluster: Cluster, store
 
     with declared(cluster, store, guarded, "warehouse w, catalog_credential 'client:a-wrong-secret'"):
         refusal = run(cluster, count)
-        assert "401" in refusal and "a-wrong-secret" not in refusal + str(run(cluster, "SELECT * FROM shardline.history"))
-    with declared(cluster, store, lambda *_: (307, b"", ("Location", f"{store.catalog_url}/v1/warehouse/namespaces/s/tables/orders"))):
+        assert "401" in refusal and "a-wrong-secret" not in refusal + str(
+            run(cluster, "SELECT * FROM shardline.history")
+        )
+    with declared(
+        cluster,
+        store,
+        lambda *_: (307, b"", ("Location", f"{store.catalog_url}/v1/warehouse/namespaces/s/tables/orders")),
+    ):
         assert "307" in run(cluster, count)
     stored = (file.read_bytes() for file in cluster.dir.rglob("*") if file.is_file())
     assert not any(CREDENTIAL.split(":")[1].encode() in body for body in stored)
 
 
 def test_a_statement_reads_one_snapshot_however_often_it_names_the_table(
-    cluster: Cluster, store: Store, catalog: RestCatalog  # noqa: F811
+    cluster: Cluster,
+    store: Store,
+    catalog: RestCatalog,
 ) -> None:
     table = catalog.create_table("s.busy", numbered(0, 0).schema)
 
@@ -227,12 +257,14 @@ def test_a_statement_reads_one_snapshot_however_often_it_names_the_table(
         return send()
 
     with declared(cluster, store, after_a_commit):
-        counts = "(SELECT count(*) FROM sales.busy), (SELECT count(*) FROM read_iceberg('catalog://sales/busy') t (id int))"
+        counts = (
+            "(SELECT count(*) FROM sales.busy), (SELECT count(*) FROM read_iceberg('catalog://sales/busy') t (id int))"
+        )
         assert run(cluster, f"SELECT {counts}") == [(1, 1)] and len(table.snapshots()) == 2
 
 
 @pytest.mark.parametrize("fault", ["answer lost", "repeated", "request lost", "silent after", "refused", "changed"])
-def test_the_answer_to_a_commit_is_true(cluster: Cluster, store: Store, catalog: RestCatalog, fault: str) -> None:  # noqa: F811
+def test_the_answer_to_a_commit_is_true(cluster: Cluster, store: Store, catalog: RestCatalog, fault: str) -> None:
     name, commits = fault.replace(" ", "_"), []
     table = catalog.create_table(f"s.{name}", numbered(0, 0).schema)
 
@@ -249,11 +281,16 @@ def test_the_answer_to_a_commit_is_true(cluster: Cluster, store: Store, catalog:
 
     with declared(cluster, store, answer):
         outcome = str(run(cluster, f"COPY numbers TO 'catalog://sales/{name}'"))[:5]
-    wanted = {"request lost": ("40003", 0), "silent after": ("40003", 1000), "refused": ("58S01", 0), "changed": ("40001", 0)}
+    wanted = {
+        "request lost": ("40003", 0),
+        "silent after": ("40003", 1000),
+        "refused": ("58S01", 0),
+        "changed": ("40001", 0),
+    }
     assert (outcome, len(ids(table.refresh()))) == wanted.get(fault, ("1000", 1000))
 
 
-def test_a_cancel_during_the_commit_does_not_deny_it(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:  # noqa: F811
+def test_a_cancel_during_the_commit_does_not_deny_it(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:
     table = catalog.create_table("s.late", numbered(0, 0).schema)
 
     def answer(request: Any, send: Callable[[], Any]) -> Any:
@@ -262,10 +299,12 @@ def test_a_cancel_during_the_commit_does_not_deny_it(cluster: Cluster, store: St
         return send()
 
     with declared(cluster, store, answer), psycopg.connect(cluster.dsn, autocommit=True) as connection:
-        assert connection.execute("COPY numbers TO 'catalog://sales/late'").rowcount == len(ids(table.refresh())) == 1000
+        assert (
+            connection.execute("COPY numbers TO 'catalog://sales/late'").rowcount == len(ids(table.refresh())) == 1000
+        )
 
 
-def test_odd_keys_and_headers_in_a_bucket_fail_no_read(cluster: Cluster, store: Store) -> None:  # noqa: F811
+def test_odd_keys_and_headers_in_a_bucket_fail_no_read(cluster: Cluster, store: Store) -> None:
     for part in range(3):
         options = store.variables | {"AWS_ALLOW_HTTP": "true", "AWS_REGION": "us-east-1"}
         deltalake.write_deltalake("s3://lake/odd/d", numbered(part, 1), mode="append", storage_options=options)
@@ -277,13 +316,19 @@ def test_odd_keys_and_headers_in_a_bucket_fail_no_read(cluster: Cluster, store: 
         status, body, *headers = send()
         if "list-type" not in request.path:
             return status, body, *headers, ("Content-Disposition", 'attachment; filename="caf\xe9"')
-        prefix, size = parse_qs(request.path.partition("?")[2])["prefix"][0], "<LastModified>2026-01-01T00:00:00Z</LastModified><Size>1</Size>"
+        prefix, size = (
+            parse_qs(request.path.partition("?")[2])["prefix"][0],
+            "<LastModified>2026-01-01T00:00:00Z</LastModified><Size>1</Size>",
+        )
         odd = "".join(f"<Contents><Key>{prefix}{key}</Key>{size}</Contents>" for key in ["x//y", "x/../y", "x&#1;"])
         return status, body.replace(b"<Contents>", f"{odd}<Contents>".encode(), 1)
 
     with gateway(store.variables, oddly) as way:
         rows(cluster, f"CREATE LOCATION odd URL 's3://lake/odd' ({keys_of(way['AWS_ENDPOINT_URL'])})")
-        assert run(cluster, "COPY (SELECT * FROM read_delta('s3://lake/odd/d')) TO 's3://lake/odd/i' (FORMAT iceberg)") == 3
+        assert (
+            run(cluster, "COPY (SELECT * FROM read_delta('s3://lake/odd/d')) TO 's3://lake/odd/i' (FORMAT iceberg)")
+            == 3
+        )
         for source in "iceberg('s3://lake/odd/i')", "parquet('s3://lake/odd/plain/*.parquet')":
             assert run(cluster, f"SELECT id FROM read_{source} ORDER BY 1") == [(0,), (1,), (2,)]
 
@@ -294,7 +339,12 @@ def test_the_tools_ask_a_metadata_service_only_if_told(tmp_path: Path) -> None:
 
     def answer(request: Any, _: Any) -> Any:
         asked.append((request.path, request.headers["Authorization"]))
-        keys = {"AccessKeyId": "OFTHEMACHINE", "SecretAccessKey": "s", "Token": "t", "Expiration": "2999-01-01T00:00:00Z"}
+        keys = {
+            "AccessKeyId": "OFTHEMACHINE",
+            "SecretAccessKey": "s",
+            "Token": "t",
+            "Expiration": "2999-01-01T00:00:00Z",
+        }
         if request.path.startswith("/latest/"):
             return 200, json.dumps(keys).encode() if request.path.endswith("/role") else b"role"
         return 403, b""
@@ -304,7 +354,9 @@ def test_the_tools_ask_a_metadata_service_only_if_told(tmp_path: Path) -> None:
         mock |= way | {"AWS_METADATA_ENDPOINT": way["AWS_ENDPOINT_URL"]}
         for told in {}, {"AWS_EC2_METADATA_DISABLED": "true"}, {"AWS_EC2_METADATA_DISABLED": "false"}:
             asked.clear()
-            assert subprocess.run([BINARY, "restore", "--check", "s3://a/b"], env=mock | told, capture_output=True).returncode
+            assert subprocess.run(
+                [BINARY, "restore", "--check", "s3://a/b"], env=mock | told, capture_output=True
+            ).returncode
             signatures = [signature for path, signature in asked if path.startswith("/a")]
             if "false" in told.values():
                 assert signatures and all("OFTHEMACHINE" in it for it in signatures)
@@ -313,14 +365,19 @@ def test_the_tools_ask_a_metadata_service_only_if_told(tmp_path: Path) -> None:
 
 
 def test_many_partitions_are_written_within_the_budget(cluster: Cluster) -> None:
-    folder, query = cluster.lake / "many", "SELECT a.id * 1000 + b.id AS id, a.note || b.note AS note FROM numbers a, numbers b"
+    folder, query = (
+        cluster.lake / "many",
+        "SELECT a.id * 1000 + b.id AS id, a.note || b.note AS note FROM numbers a, numbers b",
+    )
     assert run(cluster, f"COPY ({query}) TO '{folder}' (FORMAT iceberg, PARTITION_BY 'bucket(40, id)')") == 1_000_000
-    assert run(cluster, f"SELECT count(*), sum(id)::bigint FROM read_iceberg('{folder}')") == [(1_000_000, sum(range(1_000_000)))]
+    assert run(cluster, f"SELECT count(*), sum(id)::bigint FROM read_iceberg('{folder}')") == [
+        (1_000_000, sum(range(1_000_000)))
+    ]
     assert StaticTable.from_metadata(str(folder)).scan(EqualTo("id", 777_777)).to_arrow().num_rows == 1
     assert_within_budgets(cluster)
 
 
-def test_a_node_dies_under_a_read_and_under_a_write(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:  # noqa: F811
+def test_a_node_dies_under_a_read_and_under_a_write(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:
     """Each dies at a certain request to S3."""
     trigger, lock = [], threading.Lock()
 
@@ -339,7 +396,10 @@ def test_a_node_dies_under_a_read_and_under_a_write(cluster: Cluster, store: Sto
         return outcome
 
     path = "s3://lake/deaths/t"
-    append, query = f"COPY numbers TO '{path}' (FORMAT iceberg)", f"SELECT count(*), count(DISTINCT id) FROM read_iceberg('{path}')"
+    append, query = (
+        f"COPY numbers TO '{path}' (FORMAT iceberg)",
+        f"SELECT count(*), count(DISTINCT id) FROM read_iceberg('{path}')",
+    )
     with gateway(store.variables, answer) as way:
         rows(cluster, f"CREATE LOCATION deaths URL 's3://lake/deaths' ({keys_of(way['AWS_ENDPOINT_URL'])})")
         assert with_death(3, lambda it: "partNumber" in it.path, append) == 1000

@@ -115,7 +115,10 @@ def check(connection: psycopg.Connection, dice: random.Random, source: str, tabl
     for name in dice.sample(plain, 5) if rows else []:
         key, sign = dice.choice(rows)[name], dice.choice(["=", *COMPARISONS])
         if key is None:
-            found, wanted = read(f'SELECT id FROM {source} WHERE "{name}" IS NULL'), [r for r in rows if r[name] is None]
+            found, wanted = (
+                read(f'SELECT id FROM {source} WHERE "{name}" IS NULL'),
+                [r for r in rows if r[name] is None],
+            )
         else:
             wanted = [row for row in rows if row[name] is not None and COMPARISONS[sign](row[name], key)]
             found = read(f'SELECT id FROM {source} WHERE "{name}" {sign} %s', key)
@@ -151,7 +154,11 @@ def change_schema(dice: random.Random, table: Table, step: int) -> None:
 
 
 def change_partitions(dice: random.Random, table: Table, step: int) -> None:
-    identity, bucket, cut = transforms.IdentityTransform(), transforms.BucketTransform(3), transforms.TruncateTransform(5)
+    identity, bucket, cut = (
+        transforms.IdentityTransform(),
+        transforms.BucketTransform(3),
+        transforms.TruncateTransform(5),
+    )
     choices = {"int": [identity, bucket, cut], "long": [bucket], "string": [identity, bucket, cut]}
     choices |= {"date": [identity, transforms.MonthTransform(), bucket], "boolean": [identity]}
     choices |= {"timestamptz": [identity, transforms.DayTransform()], "decimal(9, 2)": [identity, bucket]}
@@ -216,7 +223,9 @@ def test_delta(connection: psycopg.Connection, seed: int) -> None:
     for step in range(1, STEPS):
         table, first = deltalake.DeltaTable(folder), dice.randrange(100 * step)
         some = f"id BETWEEN {first // 100 * 100 + dice.randrange(9)} AND {first + 20}"
-        match dice.choice(["append", "append", "delete", "update", "column", "compact", "checkpoint", "restore", "all"]):
+        match dice.choice(
+            ["append", "append", "delete", "update", "column", "compact", "checkpoint", "restore", "all"]
+        ):
             case "delete":
                 table.delete(some)
             case "update":
@@ -245,7 +254,9 @@ def test_delta(connection: psycopg.Connection, seed: int) -> None:
 def test_deletion_vectors(connection: psycopg.Connection, seed: int) -> None:
     dice, folder = random.Random(seed), connection.folder / f"v{seed}"
     schema = pa.schema({"id": pa.int64()} | {name: ty for name, ty in PLAIN.items() if name != "moment"})
-    iceberg = writers.iceberg_catalog(folder).create_table("s.t", schema, properties={"write.parquet.row-group-limit": 7})
+    iceberg = writers.iceberg_catalog(folder).create_table(
+        "s.t", schema, properties={"write.parquet.row-group-limit": 7}
+    )
     for step in range(3):
         rows = batch(dice, schema, step)
         deltalake.write_deltalake(folder / "delta", rows, mode="append")

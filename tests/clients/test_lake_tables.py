@@ -67,7 +67,9 @@ def test_files_that_a_filter_or_a_join_rules_out_are_never_opened(cluster: Clust
     files += [folder / "d" / it["path"] for it in writers.delta_actions(folder / "d", "add")]
     for file in files[:2] + files[3:8] + files[9:]:
         file.unlink()
-    rows(cluster, "CREATE TABLE few AS SELECT g::bigint AS id FROM generate_series(2100, 2109) g DISTRIBUTED REPLICATED")
+    rows(
+        cluster, "CREATE TABLE few AS SELECT g::bigint AS id FROM generate_series(2100, 2109) g DISTRIBUTED REPLICATED"
+    )
     for source in in_iceberg, f"read_delta('{folder}/d')":
         assert rows(cluster, f"SELECT count(note) FROM {source} WHERE id BETWEEN 2000 AND 2499") == [(500,)]
         assert "(1 of 6 files)" in plan(cluster, f"SELECT * FROM {source} WHERE id = 2000")
@@ -90,7 +92,10 @@ def test_a_load_matches_columns_by_name_and_keeps_values_as_they_are(cluster: Cl
     table, source = iceberg(folder, data)
     deltalake.write_deltalake(folder / "d", data, partition_by=["kind"])
     for name, path in [("iceberg", f"{folder}/s/t"), ("delta", f"{folder}/d/")]:
-        rows(cluster, f"CREATE TABLE {name} (kind char(1), id int, price numeric(18,2), origin text DEFAULT 'lake', n int)")
+        rows(
+            cluster,
+            f"CREATE TABLE {name} (kind char(1), id int, price numeric(18,2), origin text DEFAULT 'lake', n int)",
+        )
         rows(cluster, f"COPY {name} FROM '{path}' (FORMAT {name})")
         found = rows(cluster, f"SELECT kind, id, price::text, origin, n FROM {name} ORDER BY id")
         assert found == [("a", 1, "1.50", "lake", None), ("b", 2, "2.25", "lake", None), ("b", 3, None, "lake", None)]
@@ -114,7 +119,11 @@ def test_older_snapshots_branches_and_tags(cluster: Cluster, folder: Path) -> No
     table.update_schema().rename_column("id", "key").commit()
     table.append(numbered(10, 4).rename_columns(["key", "note"]), branch="trial")
     time = rows(cluster, f"SELECT (timestamptz 'epoch' + interval '{second.timestamp_ms} ms')::text")[0][0]
-    for option, column, count in [("ref => 'old'", "id", 1), ("ref => 'trial'", "key", 5), (f"as_of => '{time}'", "id", 3)]:
+    for option, column, count in [
+        ("ref => 'old'", "id", 1),
+        ("ref => 'trial'", "key", 5),
+        (f"as_of => '{time}'", "id", 3),
+    ]:
         assert rows(cluster, f"SELECT count({column}) FROM {source[:-1]}, {option})") == [(count,)]
     for option in "ref => 'none'", "as_of => '2001-01-01'", "snapshot_id => 7":
         assert failure(cluster, f"SELECT * FROM {source[:-1]}, {option})").startswith("42704")
@@ -151,8 +160,15 @@ def test_delta_columns_by_id_wider_types_and_sidecars(cluster: Cluster, folder: 
     (folder / "_delta_log/_sidecars").mkdir(parents=True)
     add = {"path": "a%20b.parquet", "size": (folder / "a b.parquet").stat().st_size}
     pq.write_table(pa.table({"add": [add, None]}), folder / "_delta_log/_sidecars/s.parquet")
-    actions = [writers.delta_features("columnMapping", "typeWidening", "v2Checkpoint"), {"sidecar": {"path": "s.parquet"}}]
-    actions.append(metadata(field("a", "decimal(12,2)", 1, "integer"), field("b", "timestamp_ntz", 2, "date"), field("gone", "long", 4)))
+    actions = [
+        writers.delta_features("columnMapping", "typeWidening", "v2Checkpoint"),
+        {"sidecar": {"path": "s.parquet"}},
+    ]
+    actions.append(
+        metadata(
+            field("a", "decimal(12,2)", 1, "integer"), field("b", "timestamp_ntz", 2, "date"), field("gone", "long", 4)
+        )
+    )
     (folder / f"_delta_log/{0:020}.checkpoint.80a083e8.json").write_text("\n".join(map(json.dumps, actions)))
     writers.delta_commit(folder, {"commitInfo": {}})
     found = rows(cluster, f"SELECT a::text, b::text, gone FROM read_delta('{folder}') ORDER BY 1")
@@ -179,7 +195,10 @@ def test_a_feature_that_we_lack_is_refused_by_name(cluster: Cluster, folder: Pat
     assert re.match("0A000 .*ORC", failure(cluster, f"SELECT * FROM {source}"))
 
     deltalake.write_deltalake(folder / "d", numbered(0, 3))
-    for action, name in [(writers.delta_features("catalogManaged"), "catalogManaged"), ({"protocol": {"minReaderVersion": 4}}, "4")]:
+    for action, name in [
+        (writers.delta_features("catalogManaged"), "catalogManaged"),
+        ({"protocol": {"minReaderVersion": 4}}, "4"),
+    ]:
         writers.delta_commit(folder / "d", action)
         assert re.match(f"0A000 .*{name}", failure(cluster, f"SELECT * FROM read_delta('{folder}/d')"))
     assert len(rows(cluster, f"SELECT * FROM read_delta('{folder}/d', version => 0)")) == 3
@@ -237,7 +256,13 @@ def test_no_log_leads_a_reader_out_of_its_location(cluster: Cluster, folder: Pat
     assert as_ann(query) == "42501"
 
     add = {"size": secret.stat().st_size, "partitionValues": {}}
-    paths = [str(secret), secret.as_uri(), "../../secret.parquet", "%2E%2E/%2E%2E/secret.parquet", "s3://other/a.parquet"]
+    paths = [
+        str(secret),
+        secret.as_uri(),
+        "../../secret.parquet",
+        "%2E%2E/%2E%2E/secret.parquet",
+        "s3://other/a.parquet",
+    ]
     vector = {"storageType": "p", "pathOrInlineDv": secret.as_uri(), "sizeInBytes": 9, "cardinality": 1}
     actions = [{"add": add | {"path": path}} for path in [*paths, "link.parquet"]]
     actions += [{"add": add | {"path": "a.parquet", "deletionVector": vector}}, {"sidecar": {"path": str(secret)}}]

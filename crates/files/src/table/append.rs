@@ -31,8 +31,9 @@ use crate::{
     new_file::{self, NewFile},
 };
 
-/// A commit that loses to others is tried again for this long, after random pauses of up to `LONGEST_PAUSE`.
+/// A commit that loses to others is tried again for this long, and at least so often, after random pauses.
 const PATIENCE: Duration = Duration::from_secs(60);
+const LEAST_TRIES: usize = 16;
 const LONGEST_PAUSE: Duration = Duration::from_millis(300);
 
 /// It gives up after this many tries that ended without a clear answer.
@@ -167,7 +168,7 @@ impl Append {
     fn add_snapshot(&mut self, unanswered: &mut usize) -> Result<()> {
         let (location, began) = (self.location.clone(), Instant::now());
         let (store, addition) = (Tables::new(&location, MOST_LISTED_FILES)?, self.addition.take().context("no files")?);
-        let (mut failure, mut lost) = (None, None);
+        let (mut failure, mut lost, mut tries) = (None, None, 0);
         loop {
             let current = self.home.load(&store)?;
             let (table, file) = match (&current, &self.staged) {
@@ -190,7 +191,8 @@ impl Append {
             }
             let contested =
                 Error::new(SqlState::SERIALIZATION_FAILURE, "other commits to the Iceberg table keep coming first");
-            ensure!(began.elapsed() < PATIENCE, contested);
+            tries += 1;
+            ensure!(began.elapsed() < PATIENCE || tries <= LEAST_TRIES, contested);
 
             let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as i64;
             let mut next = addition.after(&store, table, &self.target, now_ms)?;
