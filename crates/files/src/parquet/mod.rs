@@ -6,6 +6,7 @@ mod codecs;
 mod column;
 mod footer;
 mod nested;
+mod numbers;
 mod pages;
 mod spark;
 mod statistics;
@@ -29,7 +30,7 @@ use pages::Pages;
 use parquet::{
     arrow::{
         ARROW_SCHEMA_META_KEY, ProjectionMask,
-        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader},
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups},
         parquet_to_arrow_field_levels,
     },
     basic::{ConvertedType, Encoding, LogicalType, Type as Physical},
@@ -203,8 +204,9 @@ impl ParquetFile {
         if suspects.is_empty() || spark::version(self.footer()).is_some() {
             return Ok(None);
         }
-        let read =
-            |metadata| self.decoder(metadata, group, &suspects, BATCH_ROWS, buffer_bytes / 2).map(|it| it.batches);
+        let read = |metadata| {
+            self.decoder(metadata, group, &suspects, (BATCH_ROWS, buffer_bytes / 2), false).map(|it| it.batches)
+        };
         for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
             for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
                 let kept =
@@ -265,8 +267,8 @@ impl ParquetFile {
         metadata: &ArrowReaderMetadata,
         group: usize,
         own: &[usize],
-        most_rows: usize,
-        buffer_bytes: usize,
+        (most_rows, buffer_bytes): (usize, usize),
+        takes_numbers: bool,
     ) -> Result<Decoder> {
         let sizes = self.footer().row_group(group);
         let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
@@ -279,8 +281,6 @@ impl ParquetFile {
         memory::check_room(4 * row_bytes.min(1 << 40) as usize)?;
         let pages = Pages::new(&self.file, &chunks, buffer_bytes)?;
         let (schema, fields) = (metadata.parquet_schema(), metadata.schema().fields());
-        let levels =
-            parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, own.iter().copied()), Some(fields))?;
         let coded = own.iter().filter(|&&own| matches!(fields[own].data_type(), DataType::Dictionary(..)));
         let checked = CheckedGroup {
             pages,
@@ -289,8 +289,21 @@ impl ParquetFile {
             batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, most_rows),
             coded_leaves: coded.map(|&own| self.leaves[own].start).collect(),
         };
+        let (mut numbers, mut others) = (Vec::new(), Vec::new());
+        for (at, &own) in own.iter().enumerate() {
+            let chunk = self.chunk(group, own).filter(|_| takes_numbers);
+            match chunk.and_then(|chunk| numbers::decoder(chunk, fields[own].data_type())) {
+                Some(begin) => {
+                    let pages =
+                        checked.column_chunks(self.leaves[own].start)?.next().context("a column has no chunk")?;
+                    numbers.push((at, begin(pages?)));
+                }
+                None => others.push(own),
+            }
+        }
+        let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, others), Some(fields))?;
         let batches = ParquetRecordBatchReader::try_new_with_row_groups(&levels, &checked, checked.batch_rows, None)?;
-        Ok(Decoder { batches, pages: checked.pages, batch_rows: checked.batch_rows })
+        Ok(Decoder { batches, numbers, pages: checked.pages, batch_rows: checked.batch_rows })
     }
 
     fn footer(&self) -> &ParquetMetaData {
@@ -299,7 +312,9 @@ impl ParquetFile {
 }
 
 struct Decoder {
+    /// It has all columns but the `numbers`, which are in order and come with their places among all.
     batches: ParquetRecordBatchReader,
+    numbers: Vec<(usize, Box<dyn numbers::Numbers>)>,
     pages: Pages,
     batch_rows: usize,
 }
@@ -350,7 +365,9 @@ fn smallest_form(read_as: &DataType, footer: &ParquetMetaData, leaf: usize) -> D
     };
     let column = footer.file_metadata().schema_descr().column(leaf);
     match *read_as {
-        DataType::Decimal128(precision @ ..=18, scale) if column.physical_type() == Physical::INT64 => {
+        DataType::Decimal128(precision @ ..=18, scale)
+            if matches!(column.physical_type(), Physical::INT32 | Physical::INT64) =>
+        {
             DataType::Decimal64(precision, scale)
         }
         // The library would give the entries of any other dictionary, such as one of JSON, as bytes.

@@ -119,7 +119,7 @@ impl Pages {
     }
 
     /// What lies behind an error of the library.
-    pub fn cause_of(&self, error: arrow::error::ArrowError) -> anyhow::Error {
+    pub fn cause_of(&self, error: impl Into<anyhow::Error>) -> anyhow::Error {
         self.0.failure.lock().take().unwrap_or_else(|| error.into())
     }
 

@@ -4,7 +4,7 @@ use arrow::array::{Array, ArrayRef};
 use model::{ColumnStats, Type, Value};
 use parquet::{
     arrow::arrow_reader::statistics::StatisticsConverter,
-    basic::{ColumnOrder, SortOrder, Type as Physical},
+    basic::{ColumnOrder, Encoding, SortOrder, Type as Physical},
     file::metadata::ColumnChunkMetaData,
 };
 use storage::Extremes;
@@ -40,7 +40,7 @@ impl ParquetFile {
     }
 
     /// None for a nested column.
-    fn chunk(&self, group: usize, own: usize) -> Option<&ColumnChunkMetaData> {
+    pub(super) fn chunk(&self, group: usize, own: usize) -> Option<&ColumnChunkMetaData> {
         let chunk = self.footer().row_group(group).columns().get(self.leaves[own].start)?;
         let is_flat = chunk.column_descr().max_rep_level() == 0 && chunk.column_path().parts().len() == 1;
         (is_flat && self.leaves[own].len() == 1).then_some(chunk)
@@ -79,6 +79,8 @@ pub struct Estimator {
     counted_rows: f64,
     counted_values: f64,
     most_values: f64,
+    /// How many values the ranges of those row groups have room for, if they are integers.
+    counted_room: f64,
 }
 
 impl Estimator {
@@ -93,14 +95,20 @@ impl Estimator {
             self.rows += rows;
             self.nulls += statistics.and_then(|it| it.null_count_opt()).unwrap_or(0) as f64;
             self.bytes += bytes.max(rows * bound_bytes);
-            let ranges = self.range.take().into_iter().chain(file.range(group, own, to));
+            let range = file.range(group, own, to);
+            let room = possible_values(&range, Type::Unknown);
+            let ranges = self.range.take().into_iter().chain(range);
             self.range = ranges.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
             // Few writers count the values. The size of a dictionary tells roughly, although it is compressed.
             let dictionary_bytes =
                 chunk.dictionary_page_offset().map(|start| (chunk.data_page_offset() - start) as f64);
             let entries =
                 dictionary_bytes.map(|bytes| (bytes / (bound_bytes / 2.0).max(2.0)).clamp(1.0, rows.max(1.0)));
+            // A dictionary that has overflowed tells only that the values are many.
+            let has_overflowed = chunk.page_encoding_stats_mask().is_some_and(|it| it.is_set(Encoding::PLAIN));
+            let entries = entries.map(|entries| if has_overflowed { rows } else { entries });
             if let Some(values) = statistics.and_then(|it| it.distinct_count_opt()).map(|it| it as f64).or(entries) {
+                self.counted_room += room;
                 self.counted_rows += rows;
                 self.counted_values += values;
                 self.most_values = self.most_values.max(values);
@@ -108,11 +116,15 @@ impl Estimator {
         }
     }
 
-    /// How many values differ, if those are few.
+    /// How many values differ, if those are few. It is None too if they fill their ranges, as keys and dates do. Those ranges
+    /// then tell more, since each row group of a sorted column has other values.
     pub fn repeated_values(&self) -> Option<f64> {
+        /// A dictionary of neighbouring numbers compresses so well that its size shows only this part of them.
+        const DENSE_SHARE: f64 = 0.2;
         /// If each value occurs this often in a row group, the other groups are taken to have the same ones.
         const REPEATS: f64 = 10.0;
-        (self.counted_rows > 0.0 && self.counted_values * REPEATS <= self.counted_rows).then_some(self.most_values)
+        let is_dense = self.counted_values >= DENSE_SHARE * self.counted_room;
+        (!is_dense && self.counted_values * REPEATS <= self.counted_rows).then_some(self.most_values)
     }
 
     /// `rows` is the estimate for all files.
