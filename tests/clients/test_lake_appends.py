@@ -132,6 +132,17 @@ def test_pyiceberg_finds_every_value_in_its_partition(cluster: Cluster, partitio
         assert comparable(connection.execute(f"SELECT * FROM read_iceberg('{folder}')").fetchall()) == comparable(whole)
 
 
+def test_types_that_iceberg_lacks_keep_their_values(cluster: Cluster) -> None:
+    folder = cluster.lake / "types"
+    rows(cluster, "CREATE TYPE mood AS ENUM ('glad')")
+    query = """SELECT 1::smallint AS a, 'x'::char(3) AS b, '{"a":1}'::jsonb AS c, 'glad'::mood AS d, ARRAY['y'::varchar] AS e,
+        sum(id) / 7e12 AS f, ARRAY[1.5]::numeric(3,1)[] AS g, ARRAY[md5('')::uuid] AS h FROM numbers"""
+    assert run(cluster, f"COPY ({query}) TO '{folder}' (FORMAT iceberg)") == 1
+    wanted = [1, "x", '{"a": 1}', "glad", ["y"], *run(cluster, query)[0][5:]]
+    assert list(StaticTable.from_metadata(str(folder)).scan().to_arrow().to_pylist()[0].values()) == wanted
+    assert run(cluster, f"SELECT * FROM read_iceberg('{folder}')") == [tuple(wanted)]
+
+
 def test_a_failed_append_changes_nothing(cluster: Cluster) -> None:
     folder = cluster.lake / "strict"
     to = f"TO '{folder}' (FORMAT iceberg)"

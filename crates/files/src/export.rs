@@ -93,7 +93,7 @@ impl Destination {
                 ensure!(is_alone, Error::new(SqlState::ACTIVE_TRANSACTION, message));
                 let append = Append::open(location.clone(), &path, &options, &columns)?;
                 let (path, options, wanted) = append.for_nodes()?;
-                conversions(columns.iter().map(|it| it.ty), &wanted)?;
+                conversions(columns.iter().map(|it| it.ty), &wanted, false)?;
                 let export = Export {
                     location: location.name.clone(),
                     path,
@@ -241,7 +241,9 @@ impl Share {
         let most_encoder_bytes = LEAST_ENCODER_BYTES.max(account.governor().pool_bytes() / POOL_DIVISOR);
         let encoding = encoding(&export, most_encoder_bytes).map_err(for_sql)?;
         let table = match Layout::of(&export.options).map_err(for_sql)? {
-            Some(layout) => Some((layout, conversions(types.iter().copied(), &export.columns)?)),
+            Some(layout) => {
+                conversions(types.iter().copied(), &export.columns, layout.is_new).map(|all| Some((layout, all)))?
+            }
             None => None,
         };
         Ok(Arc::new(Self { export, location, encoding, label, types, table, account, most_encoder_bytes, files }))

@@ -70,9 +70,16 @@ impl TableFormat {
                  they cannot be loaded as they are.\nHave Spark read it and write plain Parquet, and load that."
             ),
         };
+        let in_sql = match self {
+            Self::Delta => "In a location, SQL reads it with read_delta, and loads it with COPY .. (FORMAT delta). ",
+            Self::Iceberg => {
+                "In a location, SQL reads it with read_iceberg, and loads it with COPY .. (FORMAT iceberg). "
+            }
+            Self::Hudi | Self::SparkStream => "",
+        };
         bail!(
             "{table} is {name} table. Its files also hold rows that have been updated or deleted, so they cannot be \
-             loaded as they are.\nWrite its current rows as plain Parquet, and load that.{how}"
+             loaded as they are.\n{in_sql}You can write its current rows as plain Parquet, and load that.{how}"
         )
     }
 }

@@ -130,7 +130,7 @@ impl Append {
     /// The folder that the nodes write to, and what they write.
     pub(crate) fn for_nodes(&self) -> Result<(String, FileOptions, Vec<TableColumn>)> {
         let folder = Tables::new(&self.location, 0)?.locate(&self.target.data_folder)?.shown;
-        Ok((folder, Layout::options(&self.target), self.target.columns.clone()))
+        Ok((folder, Layout::options(&self.target, self.staged.is_some()), self.target.columns.clone()))
     }
 
     /// Writes the manifest of the data files, which have these names. This blocks.

@@ -28,14 +28,17 @@ pub struct Layout {
     pub ids: Vec<(i32, Option<i32>)>,
     /// Each with the position of its source.
     pub partitions: Vec<(usize, Transform)>,
+    /// The query has given the table its types. The scale of a computed numeric was then a guess, which may round no value.
+    pub is_new: bool,
 }
 
 impl Layout {
-    pub fn options(target: &Target) -> FileOptions {
+    pub fn options(target: &Target, is_new: bool) -> FileOptions {
         let ids = |it: &LakeField| (it.id, if let FieldKind::List(item) = &it.kind { Some(item.id) } else { None });
         let partitions =
             target.partitions.iter().filter_map(|(source, transform)| Some(((*source)?, transform.to_string())));
-        let layout = serde_json::json!([Vec::from_iter(target.fields.iter().map(ids)), Vec::from_iter(partitions)]);
+        let layout =
+            serde_json::json!([Vec::from_iter(target.fields.iter().map(ids)), Vec::from_iter(partitions), is_new]);
         FileOptions::from([(LAYOUT.into(), layout.to_string())])
     }
 
@@ -46,18 +49,27 @@ impl Layout {
     /// None for any other export.
     pub fn of(options: &FileOptions) -> Result<Option<Self>> {
         let Some(text) = options.get(LAYOUT) else { return Ok(None) };
-        let (ids, partitions): (_, Vec<(usize, String)>) = serde_json::from_str(text)?;
-        Ok(Some(Self { ids, partitions: partitions.into_iter().map(|it| (it.0, Transform::parse(&it.1))).collect() }))
+        let (ids, partitions, is_new): (_, Vec<(usize, String)>, _) = serde_json::from_str(text)?;
+        Ok(Some(Self {
+            ids,
+            is_new,
+            partitions: partitions.into_iter().map(|it| (it.0, Transform::parse(&it.1))).collect(),
+        }))
     }
 }
 
 /// From the type in which a query has a column to the table's, as in an INSERT.
 pub struct Conversion {
     cast: Option<Cast>,
+    keeps_digits: bool,
     to: TableColumn,
 }
 
-pub fn conversions(types: impl Iterator<Item = Type>, columns: &[TableColumn]) -> model::Result<Vec<Conversion>> {
+pub fn conversions(
+    types: impl Iterator<Item = Type>,
+    columns: &[TableColumn],
+    is_new: bool,
+) -> model::Result<Vec<Conversion>> {
     let conversion = |(from, to): (Type, &TableColumn)| {
         // Nodes do not know the session's time zone.
         let has_zone = |ty: Type| ty.scalar().unrounded() == Type::TimestampTz;
@@ -66,7 +78,7 @@ pub fn conversions(types: impl Iterator<Item = Type>, columns: &[TableColumn]) -
             return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast it in the query."));
         }
         let cast = (from != to.ty).then(|| Cast::new(from, to, &Default::default())).transpose()?;
-        Ok(Conversion { cast, to: to.clone() })
+        Ok(Conversion { cast, keeps_digits: is_new && from == Type::LongNumeric, to: to.clone() })
     };
     types.zip(columns).map(conversion).collect()
 }
@@ -77,6 +89,8 @@ impl Conversion {
         let array = flatten(array);
         if self.to.not_null && array.null_count() > 0 {
             return Err(in_column(crate::exact::unexpected_null(), &self.to.name));
+        } else if self.keeps_digits {
+            return expression::as_numeric(&array, self.to.ty);
         }
         self.cast.as_ref().map_or(Ok(array.clone()), |cast| cast.apply(&array).map(|it| flatten(&it)))
     }
