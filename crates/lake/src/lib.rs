@@ -51,11 +51,25 @@ pub enum Moment {
     Fixed(LakeVersion),
 }
 
-/// A document of JSON takes up to this many times its text once it is parsed.
-const PARSED_TIMES: usize = 16;
+/// The most that parsed JSON takes for an object, which has a node of a B-tree, and for each member or item.
+const OBJECT_BYTES: usize = 640;
+const MEMBER_BYTES: usize = 160;
 
+/// The most that each takes where its own text stays unparsed.
+const RAW_MEMBER_BYTES: usize = 96;
+
+fn count(text: &[u8], signs: &[u8]) -> usize {
+    text.iter().filter(|byte| signs.contains(byte)).count()
+}
+
+/// Fails unless the node has room to cut this JSON into its members, and those into theirs.
+pub fn check_room_to_split(text: &[u8]) -> Result<()> {
+    Ok(memory::check_room(2 * text.len() + RAW_MEMBER_BYTES * count(text, b","))?)
+}
+
+/// Short values take up to a hundred times their text, so the room goes by their number.
 pub fn parse_json(text: &[u8]) -> Result<serde_json::Value> {
-    memory::check_room(PARSED_TIMES * text.len())?;
+    memory::check_room(2 * text.len() + OBJECT_BYTES * count(text, b"{") + MEMBER_BYTES * count(text, b",["))?;
     Ok(serde_json::from_slice(text)?)
 }
 

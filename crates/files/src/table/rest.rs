@@ -150,6 +150,7 @@ impl RestTable {
             }
             body.extend_from_slice(&piece);
         }
+        lake::check_room_to_split(&body)?;
         Ok(Answer { status: response.status(), body })
     }
 }

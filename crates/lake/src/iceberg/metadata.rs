@@ -31,7 +31,7 @@ pub enum Numbered {
 
 impl Metadata {
     pub fn parse(text: &[u8]) -> Result<Self> {
-        memory::check_room(2 * text.len())?;
+        crate::check_room_to_split(text)?;
         let metadata = Self { members: serde_json::from_slice(text)? };
         match metadata.format()? {
             1..=NEWEST_FORMAT => Ok(metadata),
