@@ -17,7 +17,8 @@ A library that changes the features of one that we already build also makes ever
 **Choice.** Avro and the bitmaps come from libraries. The two logs are our own code, in the crate `lake`, written from the specifications and tested against pyiceberg and deltalake.
 The price is that a manifest compressed with Zstandard cannot be read. The writers that we know use Deflate unless they are told otherwise.
 
-**A wrong guess.** We meant to write our own Avro decoder, expecting the library to allocate whatever a file says. Version 0.23 bounds blocks, collections and depth, and one call sets the bound.
+**A wrong guess.** We meant to write our own Avro decoder, expecting the library to allocate whatever a file says. Version 0.23 bounds blocks, collections and depth, and one call sets the bound. That was still too little: the bound is for each collection, and they nest.
+So we cut the blocks ourselves, and the library decodes from a source that checks the memory on each read. A schema whose values take no bytes is refused.
 
 **What the library does not do.** Avro has no mark at its end, so a file that is cut between two blocks just ends. A manifest is checked against the length in its list. A list has no such length, and is only checked for being empty while its snapshot has rows.
 We write the header of our files ourselves, so that the schema in it is exactly our text, with Iceberg's attributes.

@@ -229,6 +229,8 @@ def test_a_log_that_is_damaged_or_unclear_gives_an_error_and_never_other_rows(cl
         deltalake.write_deltalake(folder / "d", numbered(part, 1), mode="append")
     (folder / f"d/_delta_log/{1:020}.json").unlink()
     assert re.match("58P01 .*commit 1", failure(cluster, f"SELECT * FROM read_delta('{folder}/d')"))
+    (folder / f"d/_delta_log/{1:020}.json").touch()
+    assert failure(cluster, f"SELECT * FROM read_delta('{folder}/d')").startswith("22P04")
     for function in "read_delta", "read_iceberg":
         assert failure(cluster, f"SELECT * FROM {function}('{folder}/none')").startswith("58P01")
 
@@ -303,4 +305,6 @@ def test_more_deleted_keys_and_files_than_fit_in_memory(cluster: Cluster, folder
     for part in range(10):
         writers.delta_commit(folder / "d", *({"add": {"path": f"{part}-{n}", "size": 9}} for n in range(20_000)))
     assert failure(cluster, f"SELECT * FROM read_delta('{folder}/d')").startswith("54000")
+    writers.delta_commit(folder / "d", {"commitInfo": {"list": [{"a": 0}] * 600_000}})
+    assert failure(cluster, f"SELECT * FROM read_delta('{folder}/d')").startswith("53200")
     assert_within_budgets(cluster)

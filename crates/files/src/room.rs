@@ -55,6 +55,7 @@ struct Line {
 /// A node calls this before it reads or writes any file.
 pub fn prepare_node(data_directory: &Path, secret: Option<&transport::Secret>, pool_bytes: usize, threads: usize) {
     fence::keep_out_of(data_directory);
+    lake::iceberg::limit_blocks(pool_bytes / crate::table::LISTING_DIVISOR);
     secret.into_iter().for_each(crate::sealed::use_secret);
     let lines = [READERS_DIVISOR, ENCODERS_DIVISOR, LOOKS_DIVISOR, WINDOWS_DIVISOR]
         .map(|divisor| Line::new(pool_bytes / divisor));

@@ -15,7 +15,7 @@ mod rest;
 mod store;
 
 pub use append::Append;
-pub use find::{find, format_of};
+pub use find::{LISTING_DIVISOR, find, format_of};
 pub use prune::may_match;
 
 /// An older build would not understand the plan.

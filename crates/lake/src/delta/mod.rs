@@ -90,6 +90,7 @@ impl Replay<'_> {
 
     /// Its actions have no order among themselves.
     fn commit(&mut self, text: &[u8]) -> Result<()> {
+        anyhow::ensure!(!text.trim_ascii().is_empty(), "it is empty");
         let mut removed = Vec::new();
         for line in text.split(|&byte| byte == b'\n').filter(|line| !line.trim_ascii().is_empty()) {
             let Json::Object(actions) = parse_json(line)? else { anyhow::bail!("a line is no action") };

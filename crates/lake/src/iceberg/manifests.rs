@@ -30,7 +30,6 @@ const PATH_FIELD: i64 = 2_147_483_546;
 
 /// The listing may take `most_bytes`.
 pub fn snapshot(store: &dyn Store, metadata: &Metadata, moment: &Moment, most_bytes: usize) -> Result<Snapshot> {
-    avro::limit_blocks(most_bytes);
     let version = metadata.version(moment)?;
     let mut found = Snapshot::new(version, most_bytes);
     (found.columns, found.table.uses_ids) = (metadata.columns(version.schema)?, true);

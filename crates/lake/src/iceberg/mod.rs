@@ -11,6 +11,7 @@ mod transform;
 mod values;
 
 pub use append::{Addition, NewDataFile, NextSnapshot};
+pub use avro::limit_blocks;
 pub use manifests::snapshot;
 pub use metadata::{Metadata, Numbered};
 pub use target::{Definition, Target};
