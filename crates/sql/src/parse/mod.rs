@@ -30,6 +30,7 @@ mod session;
 mod signals;
 mod split;
 mod statements;
+mod subscriptions;
 mod table;
 mod tokens;
 mod types;
@@ -62,6 +63,7 @@ pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, Sequenc
 pub use signals::Signal;
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
+pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
@@ -130,9 +132,21 @@ impl Parsed {
         let shown = match &syntax {
             Syntax::User(command) => command.without_password(),
             Syntax::Location(command) => command.without_settings(),
+            Syntax::Subscription(command) => command.without_connection(),
             _ => None,
         };
         Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)), None)
+    }
+
+    /// A statement that no text stands for.
+    pub fn replicating(changes: crate::ReplicatedChanges) -> Self {
+        Self::new(&format!("apply changes to {}", changes.table), Syntax::Replicate(Box::new(changes)))
+    }
+
+    /// Its name, if it cannot be part of a larger transaction.
+    pub fn commits_by_itself(&self) -> Option<&'static str> {
+        let Syntax::Subscription(command) = self.syntax() else { return None };
+        command.commits_by_itself().then(|| command.tag())
     }
 
     /// Has its quoted times read as of its preparation. Definitions and COPY read theirs when they run, as in PostgreSQL.
@@ -287,7 +301,7 @@ impl Parsed {
         match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
-            Syntax::ResourceGroup(_) => Right::Admin,
+            Syntax::ResourceGroup(_) | Syntax::Subscription(_) => Right::Admin,
             Syntax::Bookmark { .. } => Right::Write,
             _ => Right::None,
         }
@@ -342,6 +356,8 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+    Subscription(SubscriptionCommand),
+    Replicate(Box<crate::ReplicatedChanges>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
