@@ -29,7 +29,6 @@ mod vitals;
 pub use bind::{Authority, bind};
 pub use caller::{Caller, Viewer};
 pub use files::{Append, Warn};
-pub use history::History;
 pub use history::{History, Record};
 pub use naming::with_node_names;
 pub use node::System;
