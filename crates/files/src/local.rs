@@ -120,16 +120,19 @@ pub fn shared_part(tag: &str) -> &str {
     tag.split(' ').next().unwrap_or(tag)
 }
 
+/// An empty tag stands for any.
 pub fn read(root: Option<&Path>, path: &Path, expected_tag: &str, range: Range<u64>) -> io::Result<Bytes> {
     let (mut file, wanted) = (fence::open(root, path)?, range.end.saturating_sub(range.start));
     let mut bytes = Vec::with_capacity(wanted as usize);
     file.seek(SeekFrom::Start(range.start))?;
     (&file).take(wanted).read_to_end(&mut bytes)?;
     // A write changes the time before the bytes, so this covers all that was read.
-    let (found, machine) = (tag(&file.metadata()?), |tag: &str| tag.split(' ').nth(1).map(String::from));
-    let is_ours = machine(&found) == machine(expected_tag);
-    if shared_part(&found) != shared_part(expected_tag) || is_ours && found != expected_tag {
-        return Err(changed());
+    if !expected_tag.is_empty() {
+        let (found, machine) = (tag(&file.metadata()?), |tag: &str| tag.split(' ').nth(1).map(String::from));
+        let is_ours = machine(&found) == machine(expected_tag);
+        if shared_part(&found) != shared_part(expected_tag) || is_ours && found != expected_tag {
+            return Err(changed());
+        }
     }
     if bytes.len() as u64 == wanted { Ok(bytes.into()) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }
@@ -184,6 +187,11 @@ impl Unfinished {
         fs::hard_link(path, destination).or_else(|_| self.rename_if_free())?;
         fs::remove_file(path).ok();
         sync_folders(destination).inspect_err(|_| drop(fs::remove_file(destination)))
+    }
+
+    /// Gives it its name in the place of any other file.
+    pub fn replace(self) -> io::Result<()> {
+        fs::rename(&self.path, &self.destination)
     }
 
     /// For file systems without hard links. A hidden file keeps rivals out between the look and the renaming.

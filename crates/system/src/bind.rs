@@ -79,6 +79,8 @@ pub async fn bind(
         let found = Box::pin(files::find(
             locate(&request.paths)?,
             request.clone(),
+            names.found.as_deref().unwrap_or_default(),
+            view.snapshot.cluster_version(),
             scope.node.governor.pool_bytes(),
             caller.warn.clone(),
         ))
@@ -345,6 +347,13 @@ impl Schema for Visible<'_> {
             return Err(Error::internal("the files have not been listed yet"));
         };
         Ok(Some(found.clone()))
+    }
+
+    fn is_lake_catalog(&self, name: &str) -> bool {
+        let (actor, mut all) = (self.facts.actor, self.facts.view.snapshot.locations().iter());
+        all.any(|it| {
+            it.name == name && it.has_catalog() && (actor.is_admin() || it.allows(actor, model::files::Access::Read))
+        })
     }
 
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
