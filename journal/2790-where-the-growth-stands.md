@@ -20,7 +20,7 @@ Most figures are from a crowded machine and from models smaller than the target.
 | [Ids](2942-ids-for-views.md) | Views and partitions have ids and kinds. [2,000 partitions](2941-thousands-of-partitions.md) are cheap, but for `pg_dump` | A serial's sequence is still a field of its table. The old model's code stays, for replaying logs and for rolling upgrades |
 
 Clones, history, backups of objects, the recovery of the catalog, the lake and subscriptions are not begun.
-The branches `driving-waves`, `io-thread-naps` and `cheap-joins-small-savings` have the rivals that lost.
+The branches `driving-waves`, `io-thread-naps` and `cheap-joins-small-savings` had rivals that lost, and were not kept. Later ones are patches in [rivals](rivals).
 
 ## The held-out workloads
 

@@ -22,7 +22,7 @@ For a minute, two segments are then enough, and other tables' loads do not hold 
 
 ## Result
 
-400 nodes of 128 MiB with 17 GB in memory-backed storage, on 32 quiet EPYC cores. One build had a switch for this change alone (the branch `wide-switches`), and loaded four times: old, new, old, new.
+400 nodes of 128 MiB with 17 GB in memory-backed storage, on 32 quiet EPYC cores. One build had a switch for this change alone ([the patch](rivals/3021-switches.patch), against f0327467), and loaded four times: old, new, old, new.
 The 22 queries began as soon as the load had returned, three times each with the same literals. CPU times are those of all nodes, with whatever upkeep ran meanwhile.
 
 | | old | new |

@@ -26,7 +26,7 @@ An idle node wakes 34 times a second. Waking and sleeping are two fifths of its 
 
 ## What each change gains
 
-One build had a switch for each, which all nodes read from a shared page (the branch `wide-switches`). On 32 quiet EPYC cores, each query ran under all variants in random order, five times, each after a run to warm up.
+One build had a switch for each, which all nodes read from a shared page ([the patch](rivals/3021-switches.patch), against f0327467). On 32 quiet EPYC cores, each query ran under all variants in random order, five times, each after a run to warm up.
 Figures are the medians of the ratios to the unchanged build, less idle upkeep. The answers were equal. Single queries vary by 5%, and the means by about 1%.
 
 | change | weighted mix | geometric mean | |
