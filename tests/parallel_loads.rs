@@ -41,6 +41,34 @@ async fn their_rows_lie_in_packs_that_outlast_a_kill() {
 }
 
 #[tokio::test]
+async fn their_merge_outlasts_a_rollback_among_them_and_a_kill() {
+    let cluster = Cluster::on_files(3).await;
+    cluster.connect(1).await.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
+    cluster.close_gate("compacted");
+    let copy = async |part: usize| {
+        let client = cluster.connect(part % 3 + 1).await;
+        client.run("BEGIN").await;
+        client.copy("COPY t FROM STDIN (FORMAT csv)", lines(part)).await.unwrap();
+        client.run(if part + 1 < CLIENTS { "COMMIT" } else { "ROLLBACK" }).await;
+    };
+    join_all((0..CLIENTS).map(copy)).await;
+    let (rows, totals) = ((CLIENTS - 1) * ROWS_EACH, "SELECT count(*), sum(id) FROM t");
+    let expected = format!("{rows}|{}", rows * (rows - 1) / 2);
+
+    let merging = cluster.held_at("compacted").await;
+    cluster.kill([merging]).await;
+    let client = cluster.connect(merging % 3 + 1).await;
+    assert_eq!(client.row(totals).await, expected);
+    cluster.launcher(&format!("restart --node n{merging}")).await;
+    cluster.open_gate("compacted");
+    // A merge that began before the last commits may leave three segments beside its own.
+    let are_few = "SELECT count(*) FROM shardline.tables
+        WHERE name = 't' AND segments <= 4 * (SELECT count(DISTINCT shard) FROM shardline.shards)";
+    eventually("the segments are merged", async || client.row(are_few).await == "1").await;
+    assert_eq!(client.row(totals).await, expected);
+}
+
+#[tokio::test]
 async fn the_node_that_deals_the_rows_out_draws_their_sample() {
     let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;

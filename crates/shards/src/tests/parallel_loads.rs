@@ -73,7 +73,7 @@ async fn they_are_merged_once_all_have_ended_and_in_the_order_of_their_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn however_few_they_are_merged_when_they_end_even_beside_the_loads_of_other_tables() {
+async fn however_few_they_are_merged_after_their_last_commit_even_beside_the_loads_of_other_tables() {
     let cluster = Cluster::start(3, hashed()).await;
     let other = model::TableId(cluster.table.id.0 + 1);
     let list_others = |shards: &Shards| [(); LOADS as usize].map(|()| shards.0.running.list(other, Origin::Client));
@@ -95,6 +95,8 @@ async fn however_few_they_are_merged_when_they_end_even_beside_the_loads_of_othe
         cluster.commit(0, write).await;
     }
     end(&last.0);
+    cluster.merge_all().await;
+    assert_eq!(segments().await, 2 * shards, "the last load has ended, and is about to commit");
     cluster.commit(0, last).await;
     assert_eq!(segments().await, 3 * shards);
     cluster.merge_all().await;
