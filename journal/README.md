@@ -452,3 +452,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3021](3021-what-small-nodes-gain-from-warmth.md) Packs stay open, and what else was tried for cold nodes
 - [3160](3160-a-subscription-is-fenced-by-its-position.md) A subscription is fenced by its position
 - [3161](3161-folding-changes.md) A round of changes is one statement for each table
+- [3100](3100-an-overload-keeps-its-throughput.md) An overload keeps its throughput
+- [3101](3101-what-a-small-commit-waits-for.md) What a small commit waits for
+- [3102](3102-what-a-large-tenants-scans-cost.md) What a large tenant's scans cost

@@ -659,3 +659,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2803](2803-a-statement-gave-up-on-nodes-that-were-back.md) A statement gave up on nodes that were back
 - [2980](2980-a-range-went-to-a-dead-node.md) A range went to a dead node
 - [2981](2981-batches-took-all-the-room-of-sessions.md) Batches took all the room of sessions
+- [3103](3103-a-commit-went-into-the-reserve.md) A small commit went into a disk's reserve
