@@ -173,6 +173,8 @@ GRANT READ ON LOCATION lake TO first
 
 ALTER LOCATION bucket (endpoint 'http://127.0.0.1:9', access_key_id 'second', secret_access_key 'second', session_token 'second')
 
+CREATE SUBSCRIPTION shop CONNECTION 'host=127.0.0.1 port=9 user=sample password=sample' PUBLICATION shop WITH (connect = false)
+
 CREATE TABLE collated AS SELECT 1 AS id, 'é' COLLATE "C" AS word
 
 ALTER TABLE events_2023 ENABLE ROW LEVEL SECURITY;
@@ -194,3 +196,9 @@ REVOKE SELECT ON withdrawn FROM first;
 DROP TABLE withdrawn
 
 ANALYZE every_type
+
+-- A clone shares files, and a dropped table is a past state.
+CREATE TABLE collated_clone CLONE collated;
+CREATE TABLE regretted AS SELECT 1 AS id
+
+DROP TABLE regretted

@@ -64,6 +64,12 @@ pub enum ObjectKey {
     ViewId(TableId),
     /// An index: there if the view of this name has the reference.
     Reference(Reference, FullName),
+    Subscription(String),
+    /// That of the subscription of this name.
+    Position(String),
+    /// These two are of a table that holds a past state of another.
+    Past(TableId),
+    PastDefinition(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -90,6 +96,9 @@ pub enum Object {
     /// In place of a `Count`, after a `setval` that no plain counter stands for.
     Counter(model::Counter),
     Name(FullName),
+    Subscription(Arc<crate::subscription::Subscription>),
+    Position(crate::subscription::Lsn),
+    Past(model::history::PastState),
 }
 
 /// From this version on, the key has this object, or none.
@@ -124,6 +133,10 @@ pub enum Kind {
     WithConstants = 57,
     ViewId = 58,
     Reference = 59,
+    Subscription = 80,
+    Position = 81,
+    Past = 72,
+    PastDefinition = 73,
 }
 
 impl ObjectKey {
@@ -140,6 +153,8 @@ impl ObjectKey {
             Self::Recipe(id) => with_id(Kind::Recipe, id),
             Self::PartitionEvents(id) => with_id(Kind::PartitionEvents, id),
             Self::WithConstants(id) => with_id(Kind::WithConstants, id),
+            Self::Past(id) => with_id(Kind::Past, id),
+            Self::PastDefinition(id) => with_id(Kind::PastDefinition, id),
             Self::ViewId(id) => with_id(Kind::ViewId, id),
             Self::Reference(reference, view) => {
                 [reference_prefix(reference), with_names(Kind::View, &[&view.schema, &view.name])].concat()
@@ -159,6 +174,8 @@ impl ObjectKey {
             Self::Acl(Some(schema)) => with_names(Kind::Acl, &[&format!(".{schema}")]),
             Self::Mention(mention, origin) => [&mention_prefix(mention)[..], &origin.0.to_be_bytes()].concat(),
             Self::Bookmark(name) => with_names(Kind::Bookmark, &[name]),
+            Self::Subscription(name) => with_names(Kind::Subscription, &[name]),
+            Self::Position(name) => with_names(Kind::Position, &[name]),
             Self::Counter(id) => [&[Kind::Counter as u8][..], &id.0.to_be_bytes()].concat(),
         }
     }

@@ -55,11 +55,12 @@ pub enum Kind {
 }
 
 impl LogicalNode {
-    /// Whether its rows are the groups of an aggregation.
-    pub fn is_grouped(&self) -> bool {
+    /// Whether the keys that a join wants can spare it work: its rows come from groups, or from partitions of a window.
+    pub fn takes_keys(&self) -> bool {
         match &self.kind {
-            Kind::Filter(input, _) | Kind::Map(input, _) => input.is_grouped(),
-            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.is_grouped()),
+            Kind::Filter(input, _) | Kind::Map(input, _) => input.takes_keys(),
+            Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.takes_keys()),
+            Kind::Window(_, windowing) => !windowing.window.partition.is_empty(),
             kind => matches!(kind, Kind::Aggregate(..)),
         }
     }
@@ -344,12 +345,18 @@ impl Lowering<'_> {
     }
 
     fn scan(&self, scan: Logical, mut filter: Vec<Expr>, delivered: &[Column]) -> Kind {
-        let Logical::Scan { source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
+        let Logical::Scan { mut source, alias, mut columns } = scan else { unreachable!("the caller has matched it") };
         let never_null = columns.iter().filter(|(at, _)| source.is_never_null(*at));
         let always_true = never_null.map(|&(_, column)| is_not_null(column)).collect_vec();
         filter.retain(|condition| !always_true.contains(condition));
         let read = filter.iter().flat_map(Expr::columns).collect_vec();
         columns.retain(|(_, column)| delivered.contains(column) || read.contains(column));
+        if let Source::Files(files) = &mut source
+            && let Some((_, prune)) = files.table
+        {
+            *files = Arc::new(prune(files, &columns, &filter));
+            filter.extend(files.set.files.is_empty().then_some(Expr::FALSE));
+        }
         let stats = match &source {
             // The whole table may have changed. If little has, that is measured before it is moved.
             Source::Table(table) | Source::Changes(table, _) => self.stats.get(&table.id).map(Arc::as_ref),

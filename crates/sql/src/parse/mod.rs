@@ -13,6 +13,7 @@ mod enums;
 mod escapes;
 mod files;
 mod grants;
+mod history;
 mod insert;
 mod keys;
 mod materialized;
@@ -27,8 +28,10 @@ mod reader;
 mod resource_groups;
 mod sequences;
 mod session;
+mod signals;
 mod split;
 mod statements;
+mod subscriptions;
 mod table;
 mod tokens;
 mod types;
@@ -43,6 +46,7 @@ pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 pub use enums::TypeCommand;
 pub use grants::Targets;
+pub use history::HistoryCommand;
 pub use insert::{Arbiter, Insert, OnConflict};
 use itertools::Itertools;
 pub use keys::{ForeignKeyDefinition, KeyDefinition, Referencing};
@@ -58,8 +62,10 @@ pub use prepared::{PreparedAt, is_untyped};
 pub use reader::{MAX_NAME_BYTES, Name, ends_in_collate, expr_in, identifier};
 pub use resource_groups::GroupCommand;
 pub use sequences::{SequenceAction, SequenceCommand, SequenceDefinition, SequenceOptions};
+pub use signals::Signal;
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
+pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
@@ -81,7 +87,7 @@ pub fn parse(text: &str) -> Result<Vec<Parsed>> {
     }
     without_panics(|| {
         let statements = split::split(text).into_iter();
-        statements.map(|text| Ok(Parsed::new(text.whole, statements::read(&text)?))).collect()
+        statements.map(|text| Ok(Parsed::new(text.whole, signals::with_signals(statements::read(&text)?)))).collect()
     })
 }
 
@@ -128,9 +134,21 @@ impl Parsed {
         let shown = match &syntax {
             Syntax::User(command) => command.without_password(),
             Syntax::Location(command) => command.without_settings(),
+            Syntax::Subscription(command) => command.without_connection(),
             _ => None,
         };
         Self(Arc::new((shown.unwrap_or_else(|| text.into()), syntax)), None)
+    }
+
+    /// A statement that no text stands for.
+    pub fn replicating(changes: crate::ReplicatedChanges) -> Self {
+        Self::new(&format!("apply changes to {}", changes.table), Syntax::Replicate(Box::new(changes)))
+    }
+
+    /// Its name, if it cannot be part of a larger transaction.
+    pub fn commits_by_itself(&self) -> Option<&'static str> {
+        let Syntax::Subscription(command) = self.syntax() else { return None };
+        command.commits_by_itself().then(|| command.tag())
     }
 
     /// Has its quoted times read as of its preparation. Definitions and COPY read theirs when they run, as in PostgreSQL.
@@ -184,6 +202,11 @@ impl Parsed {
             Syntax::Declare { cursor, .. } => Some(cursor),
             _ => None,
         }
+    }
+
+    /// The columns of its answer that hold the process ids of sessions which are to get a signal.
+    pub fn signals(&self) -> &[(usize, Signal)] {
+        if let Syntax::Signal { calls, .. } = &self.0.1 { calls } else { &[] }
     }
 
     /// What its client is to be told if it succeeds, after the severity.
@@ -280,7 +303,7 @@ impl Parsed {
         match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             Syntax::Derived(_) => Right::Admin,
             Syntax::DrainNode(..) | Syntax::Location(_) => Right::Admin,
-            Syntax::ResourceGroup(_) => Right::Admin,
+            Syntax::ResourceGroup(_) | Syntax::Subscription(_) => Right::Admin,
             Syntax::Bookmark { .. } => Right::Write,
             _ => Right::None,
         }
@@ -288,7 +311,7 @@ impl Parsed {
 
     pub(crate) fn syntax(&self) -> &Syntax {
         match &self.0.1 {
-            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } => query,
+            Syntax::CopyTo { query, .. } | Syntax::Declare { query, .. } | Syntax::Signal { query, .. } => query,
             other => other,
         }
     }
@@ -307,6 +330,7 @@ pub enum Syntax {
     CopyFromFiles { table: Name, columns: Option<Vec<String>>, paths: Vec<String>, options: FileOptions },
     CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
     Declare { query: Box<Syntax>, cursor: Declaration },
+    Signal { query: Box<Syntax>, calls: Vec<(usize, Signal)> },
     CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
     CreateMaterialized(Box<MaterializedDefinition>),
@@ -334,6 +358,9 @@ pub enum Syntax {
     Acl { tag: &'static str, command: AclCommand, targets: Targets },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
+    Subscription(SubscriptionCommand),
+    Replicate(Box<crate::ReplicatedChanges>),
+    History(Box<HistoryCommand>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
