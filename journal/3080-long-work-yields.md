@@ -35,9 +35,32 @@ So a heavy write now says that it is one (`Room::Background`). That part is show
 
 ## Measured
 
-FIGURES
+**The machine was crowded, and each line is one run of one or two rounds of the 16 queries.** So the slowest 1% is the slowest query, and ratios below one are noise.
+The nodes were pinned to four cores (six in the first run), of which they got one to four. Old and new builds alternated. The rebuilds were a join of five tables and a copy of a wide table.
+
+| nodes | build | slowest query, times alone | all 16, times alone | speed of the two rebuilds |
+|---|---|---|---|---|
+| 16 | a812e062 | 6.0 | 9.9 | 0.67, 0.91 |
+| 16 | new | 1.5 | 1.9 | 0.81, 0.52 |
+| 4 | a812e062 | 12.0 | 8.5 | 0.66, 0.87 |
+| 4 | new | 1.1 | 1.1 | 0.60, 0.56 |
+| 16 | a812e062 | 5.8 | 8.3 | 1.11, 0.91 |
+| 16 | new | 0.8 | 0.9 | 0.56, 0.49 |
+
+The two changes were not measured apart. On four nodes the queries did spill beside the rebuilds, up to 200 MB with either build.
+
+**With all seven of the night's statements, the aim was missed.** `shardline bench --workload night --gb 0.3 --threads 1 --memory 256MiB --beside night`, with all answers right:
+
+| nodes | median | slowest 1% | speed of the night |
+|---|---|---|---|
+| 2 | 2.85 | 7.4 | 0.46 |
+| 1 | 1.40 | 2.2 | 0.47 |
+
+On two nodes the `MERGE` and the `UPDATE` still ran as short statements. The `MERGE` was expected to handle 866,000 rows on a thread, and took 0.5 s of it, which is ten times what a short statement should.
+Two of them at once probably stopped the analyst's heavy query for those seconds. On one node the estimate is twice as large, and so above the limit.
 
 ## Open
 
 - Compaction, the network and the disk have no priorities, and memory is still shared equally.
-- A write whose estimate is far too low still runs as a short statement, until others wait for its ticket.
+- A write whose estimate is too low still runs as a short statement, until others wait for its ticket. The wide rows that a `MERGE` or an `UPDATE` reads and writes again need their price.
+  Better still, a short statement would move to the heavy threads once it has used its time.

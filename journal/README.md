@@ -455,3 +455,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3100](3100-an-overload-keeps-its-throughput.md) An overload keeps its throughput
 - [3101](3101-what-a-small-commit-waits-for.md) What a small commit waits for
 - [3102](3102-what-a-large-tenants-scans-cost.md) What a large tenant's scans cost
+- [3080](3080-long-work-yields.md) Long work yields to queries
+- [3081](3081-spill-space-is-taken-back.md) Spill space is taken back from whoever holds most
+- [3082](3082-kept-work-on-400-nodes.md) What 400 nodes showed of kept work
+- [3083](3083-sessions-can-be-listed-and-ended.md) Sessions can be listed and ended, and a drain does end
