@@ -168,6 +168,7 @@ def test_a_failed_append_changes_nothing(cluster: Cluster) -> None:
         (f"COPY (SELECT interval '1 day' AS span) TO '{folder}2' (FORMAT iceberg)", "0A000"),
     ]:
         assert run(cluster, sql).startswith(state), sql
+    assert run(cluster, f"COPY numbers {to}", options="-c default_transaction_read_only=on").startswith("25006")
     rows(cluster, "GRANT READ ON LOCATION lake TO ann")
     assert run(cluster, f"COPY (SELECT 1 AS id) {to}", user="ann", password="p").startswith("42501")
     assert run(cluster, f"SELECT * FROM read_iceberg('{folder}')") == [(7, None)]

@@ -386,6 +386,9 @@ impl Session {
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if let Some(append) = append {
+            if self.transaction.work.read_only == Some(true) {
+                return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
+            }
             Box::pin(append.commit()).await?;
         }
         if !matches!(outcome, Outcome::CopyIn(_)) {
