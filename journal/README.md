@@ -450,3 +450,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2942](2942-ids-for-views.md) Ids for views and partitions
 - [3020](3020-merges-at-the-end-of-a-parallel-load.md) Merges at the end of a parallel load
 - [3021](3021-what-small-nodes-gain-from-warmth.md) Packs stay open, and what else was tried for cold nodes
+- [3060](3060-plans-for-what-tools-write.md) Plans for what tools write
+- [3061](3061-one-table-for-two-workers.md) One table for two workers
+- [3062](3062-keys-that-repeat-now-and-then.md) Keys that repeat now and then
+- [3063](3063-a-fifth-of-an-update-is-out-of-reach.md) Why copying chunks cannot bring an UPDATE to a fifth
