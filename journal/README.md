@@ -454,3 +454,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3061](3061-one-table-for-two-workers.md) One table for two workers
 - [3062](3062-keys-that-repeat-now-and-then.md) Keys that repeat now and then
 - [3063](3063-a-fifth-of-an-update-is-out-of-reach.md) Why copying chunks cannot bring an UPDATE to a fifth
+- [3160](3160-a-subscription-is-fenced-by-its-position.md) A subscription is fenced by its position
+- [3161](3161-folding-changes.md) A round of changes is one statement for each table

@@ -72,6 +72,11 @@ pub enum Request {
     RenewEach { pins: Vec<Version>, intents: Vec<IntentId> },
     /// To the leader, for `Writes` and the `Readable` versions. It needs `ClusterVersion::V7`.
     WritesAndReadable,
+    /// As `Pin`, for `Pinned` and an `Option<Update>`: the small commits since `position`, if they are few and nothing else
+    /// has happened. It needs `ClusterVersion::V8`.
+    PinAndPull { statements: usize, loans_in_use: usize, position: Position },
+    /// To any voter that has reached the version, for when the table's newest state `Began`. It needs `ClusterVersion::V8`.
+    Began { version: Version, table: TableId },
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -131,6 +136,7 @@ impl Request {
             _ => matches!(
                 self,
                 Self::Pin { .. }
+                    | Self::PinAndPull { .. }
                     | Self::Propose(_)
                     | Self::Renew { .. }
                     | Self::RenewEach { .. }
@@ -160,6 +166,7 @@ impl Request {
         match self {
             Self::After(_, request) => request.service(),
             Self::Pin { .. }
+            | Self::PinAndPull { .. }
             | Self::Contains(_)
             | Self::CheckLeases { .. }
             | Self::Renew { .. }
@@ -182,6 +189,7 @@ impl Request {
             | Self::Replication { .. }
             | Self::Inlined(_)
             | Self::Log { .. }
+            | Self::Began { .. }
             | Self::Deletions { .. } => Service::Catalog,
         }
     }

@@ -22,6 +22,7 @@ pub mod samples;
 pub mod segment;
 mod since;
 pub mod state;
+pub mod subscription;
 pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
@@ -37,6 +38,7 @@ pub use records::Size;
 pub use resource_groups::{GroupChange, ResourceGroups};
 pub use segment::{IntentId, Segment, SegmentId};
 pub use state::{
+    history::Began,
     inlined::Wanted,
     log::{LogEntry, Logged},
     progress::{Progress, Task},

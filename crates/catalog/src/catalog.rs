@@ -1,8 +1,4 @@
-use std::{
-    convert::Infallible,
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use catalog_copy::{
     HistoryMark, Needed, Snapshot,
@@ -52,6 +48,7 @@ pub struct Catalog {
     /// Each `ticket_on_credit` holds one of these.
     credits: Arc<Semaphore>,
     backlog: Arc<Backlog>,
+    pub(crate) keeps_history: Arc<std::sync::atomic::AtomicBool>,
     _closes_with_the_last_handle: Arc<DropGuard>,
 }
 
@@ -81,6 +78,7 @@ impl Catalog {
             spare_intents: Arc::default(),
             credits: Arc::new(Semaphore::new(credits)),
             backlog: Arc::default(),
+            keeps_history: Arc::default(),
             _closes_with_the_last_handle: Arc::new(guard),
         })
     }
@@ -158,10 +156,7 @@ impl Catalog {
     /// Statements that begin together share it.
     pub async fn pin_with_ticket(&self, user: &str) -> Result<(Pin, Option<Ticket>)> {
         let (loan, node, threads) = (Loan::new(self.node.clone()), self.node.clone(), self.node.transport.io_runtime());
-        let call = move |statements| async move {
-            let loans_in_use = node.loans.load(Relaxed).saturating_sub(statements);
-            node.client.keep_asking(Request::Pin { statements, loans_in_use }).await
-        };
+        let call = move |statements| async move { node.pin_for(statements).await };
         let shared = Deadline::current().wait_for(self.node.pins_of_statements.share(&threads, call)).await;
         let (pinned, place) = shared.flatten().ok_or_else(no_majority)?;
         let pinned = pinned?;
@@ -285,6 +280,7 @@ impl Catalog {
                 let mut page = Vec::new();
                 if snapshot.has_committed_segments(table) {
                     node.reach(version).await?;
+                    let table = snapshot.listed_under(table);
                     let followed = node.follower.mirror.lock().segments(version, manifest, table, after)?;
                     page = match followed {
                         Some(read) => read(),
@@ -329,6 +325,24 @@ impl Catalog {
         Ok(Intent::new(self.node.clone(), IntentId(self.propose(Command::BeginWrite).await?)))
     }
 
+    /// As `begin_write` and then `pin_with_ticket`, but side by side where that gives the same.
+    pub async fn begin_write_and_pin(&self, user: &str) -> Result<(Intent, Pin, Option<Ticket>)> {
+        let intent = match self.spare_intents.take() {
+            Some(spare) => spare,
+            None if has_rows(&self.latest()) => {
+                let (intent, pinned) = tokio::join!(self.begin_write(), self.pin_with_ticket(user));
+                let (intent, (pin, ticket)) = (intent?, pinned?);
+                // The rows that a pin keeps hold the shard map still too.
+                if has_rows(pin.snapshot()) {
+                    return Ok((intent, pin, ticket));
+                }
+                intent
+            }
+            None => self.begin_write().await?,
+        };
+        self.pin_with_ticket(user).await.map(|(pin, ticket)| (intent, pin, ticket))
+    }
+
     /// An id that no table has had, so that a table's segments can be written before it is created.
     pub async fn reserve_table_id(&self) -> Result<TableId> {
         Ok(TableId(u32::try_from(self.propose(Command::ReserveTableId).await?).map_err(Error::internal)?))
@@ -355,9 +369,10 @@ impl Catalog {
             && changes
                 .iter()
                 .all(|change| matches!(change, Change::Inline { .. } | Change::Require { .. } | Change::ClaimKeys(_)));
+        let cluster_version = self.node.follower.latest().cluster_version();
+        let changes = self.time_for(&changes, cluster_version).into_iter().chain(changes).collect();
         let commands = parts::commands(intent.id(), changes, self.node.limits);
         // Unlike a refusal by the catalog, this one leaves the intent for its holder to end.
-        let cluster_version = self.node.follower.latest().cluster_version();
         commands.iter().try_for_each(|command| command.check_allowed_in(cluster_version))?;
         if is_small {
             self.spare_intents.replenish(&self.node);
@@ -379,10 +394,10 @@ impl Catalog {
                 }
             }
             Err(_) => intent.ended(),
-            // Only a snapshot can see such a commit, and that waits for it then. It comes while the next one is asked for.
+            // Only a snapshot can see such a commit, and that waits for it then.
             Ok(version) if is_small => {
                 intent.ended();
-                self.node.follower.prefetch(*version);
+                self.node.follower.note_own_commit(*version);
             }
             Ok(version) => {
                 intent.ended();
@@ -454,12 +469,13 @@ impl Catalog {
     /// What has fewer replicas than it should while these nodes are down. A voter reads all listings for it.
     pub async fn replication(&self, down: &[NodeId]) -> Result<Replication> {
         let (before, mut report) = (self.latest(), self.replication_of_all(down).await?);
-        let is_base = |table| [&before, &self.latest()].iter().all(|it| it.freshness(table).is_none());
+        let is_base =
+            |table| [&before, &self.latest()].iter().all(|it| it.freshness(table).is_none() && !it.is_past(table));
         model::interrupt::caught(|| report.tables.retain(|&table, shortfall| shortfall.lost == 0 || is_base(table)))?;
         Ok(report)
     }
 
-    /// It also lists the derived tables that have lost a file.
+    /// It also lists the derived tables and the past states that have lost a file.
     pub async fn replication_of_all(&self, down: &[NodeId]) -> Result<Replication> {
         self.node.client.ask(Request::Replication { version: self.node.follower.version(), down: down.into() }).await
     }
@@ -495,6 +511,10 @@ impl Catalog {
         command.check_allowed_in(self.node.follower.latest().cluster_version())?;
         self.node.client.ask(Request::Propose(command)).await
     }
+}
+
+fn has_rows(snapshot: &Snapshot) -> bool {
+    snapshot.all_unflushed().next().is_some() || snapshot.loaded_tables().next().is_some()
 }
 
 pub fn unknown_outcome() -> Error {

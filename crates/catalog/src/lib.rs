@@ -16,6 +16,7 @@ mod commits;
 mod config;
 mod counters;
 mod founding;
+mod history;
 mod holdings;
 mod host;
 mod recovered;
@@ -36,6 +37,7 @@ pub use catalog_copy::{
 };
 pub use catalog_state::Limits;
 pub use catalog_state::state::holds::is_held;
+pub use catalog_state::subscription;
 pub use catalog_state::{
     Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyClaim, KeyDigest, KeyHash, KeyRows,
     LocationAlteration, LocationChange, LogEntry, Logged, Member, MemberState, NewKeys, Overlaps, Page, Premise,
@@ -45,5 +47,6 @@ pub use catalog_state::{
 pub use catalog_state::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness, GroupChange};
 pub use catalog_voter::{Replayed, standbys};
 pub use config::{Config, Start};
+pub use history::now_micros;
 pub use holdings::{Intent, Pin};
 pub use ticket::Ticket;

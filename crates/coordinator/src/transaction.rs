@@ -120,14 +120,13 @@ impl Transaction {
         if writes && self.read_only == Some(true) {
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
-        // The intent comes first, because it holds the shard map of an empty cluster still.
+        let mut lent = None;
         if writes && self.intent.is_none() {
-            self.intent = Some(Box::pin(node.unless_unfit(node.catalog.begin_write())).await?);
+            lent = Box::pin(node.unless_unfit(self.begin_writing(node, user))).await?;
         }
         if let Some((intent, turn)) = self.intent.as_ref().zip(self.wanted_turn.take()) {
             Box::pin(node.unless_unfit(keys::take_turn(node, intent, turn))).await?;
         }
-        let mut lent = None;
         if self.pin.is_none() {
             let (pin, ticket) = Box::pin(node.unless_unfit(node.catalog.pin_with_ticket(user))).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
@@ -140,6 +139,20 @@ impl Transaction {
         }
         self.writes.iter_mut().for_each(|(_, written)| written.kept.coalesce());
         Ok((self.peek(node).await?, lent))
+    }
+
+    /// Opens its intent. It takes the snapshot too, unless there is one or it must first wait for a turn.
+    async fn begin_writing(&mut self, node: &Coordinator, user: &str) -> Result<Option<Ticket>> {
+        let begin = async {
+            if self.pin.is_some() || self.wanted_turn.is_some() {
+                self.intent = Some(node.catalog.begin_write().await?);
+                return Ok(None);
+            }
+            let (intent, pin, ticket) = node.catalog.begin_write_and_pin(user).await?;
+            (self.intent, self.pin) = (Some(intent), Some(Arc::new(pin)));
+            Ok(ticket)
+        };
+        tokio::join!(begin, node.shards.look_at_room()).0
     }
 
     async fn shrink_listings(&mut self, node: &Coordinator) -> Result<()> {
@@ -491,6 +504,9 @@ impl Transaction {
         let premises =
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
+        if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
+            changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));
+        }
         let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
         let deleting = self.writes.iter().filter(|(_, it)| it.deleted_rows() > 0 && version >= ClusterVersion::V4);
         deleting.for_each(|(table, _)| self.claims.queue_for(table.id));
@@ -499,7 +515,8 @@ impl Transaction {
         let checker = || Ok(view.map(|view| keys::checker(scope, view, (self.claims, reliances), &self.writes)));
         let checker = interrupt::watched(canceller.watch(*deadline), checker)?;
         let own = || Ok(crate::renamed_views::with_last_grants(pin.snapshot(), self.changes));
-        changes.extend(interrupt::watched(canceller.watch(*deadline), own)?.into_iter().chain(self.counters.changes()));
+        changes.extend(interrupt::watched(canceller.watch(*deadline), own)?);
+        changes.extend(self.counters.changes_to_commit());
         let stop = || canceller.stopped(*deadline);
         let commit = node.shards.commit_unless(intent, pin.snapshot().version(), self.writes, changes, checker, stop);
         let committed = unless_starved(scope, Deadline::current().within(commit)).await;

@@ -1,3 +1,4 @@
+mod activity;
 mod batches;
 mod commands;
 mod dumps;
@@ -56,7 +57,9 @@ pub struct Session {
     is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
-    pub backend_pid: i32,
+    backend_pid: i32,
+    /// Its row in `pg_stat_activity`.
+    activity: Option<system::Activity>,
     /// Gets the warnings of its statements, if its frontend can pass them on.
     pub warn: Option<system::Warn>,
 }
@@ -111,6 +114,7 @@ impl Session {
             is_in_script: false,
             last_values: Default::default(),
             backend_pid: 0,
+            activity: None,
             warn: None,
         }
     }
@@ -267,6 +271,7 @@ impl Session {
     /// After an error, the caller must undo what it has done.
     async fn try_to_execute(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Outcome> {
         self.latest = (Deadline::default(), Instant::now());
+        self.activity.iter().for_each(|activity| activity.statement_starts(parsed.text()));
         let outcome = self.latest.0.clone().within(self.run(parsed, parameters)).await;
         self.arrived = None;
         outcome.and_then(|outcome| outcome.counted(&self.memory))
@@ -341,6 +346,7 @@ impl Session {
     /// Undoes whatever is left of the transaction.
     fn end_transaction(&mut self, committed: bool) {
         self.transaction = UserTransaction::new(&self.temporary);
+        self.activity.iter().for_each(system::Activity::transaction_ends);
         self.cursors.end_transaction(committed, self.settings.time_zone);
         if let Some(at_end) = self.settings_at_end.take() {
             self.settings = if committed { at_end.on_commit } else { at_end.on_rollback };
@@ -352,6 +358,12 @@ impl Session {
             return Box::pin(self.command(command)).await;
         }
         self.check_not_failed()?;
+        if let Some(command) = parsed.commits_by_itself()
+            && (self.is_in_script || self.batch_writes() || self.transaction_status() != TransactionStatus::Idle)
+        {
+            let message = format!("{command} cannot run inside a transaction block");
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+        }
         if let Some(cursor) = parsed.declares() {
             if !cursor.with_hold && !self.is_in_script && self.transaction_status() == TransactionStatus::Idle {
                 return Err(needs_block("DECLARE CURSOR"));
@@ -359,9 +371,12 @@ impl Session {
             self.cursors.check_room(&cursor.name)?;
         }
         self.transaction.work.start(self.settings.read_only);
+        self.transaction.is_one_statement =
+            !self.is_in_script && !matches!(self.block, Block::Explicit { .. }) && !self.batch_writes();
         let request = self.request();
         let work = request.execute(&mut self.transaction, parsed, parameters);
-        let mut outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
+        let outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let (append, mut outcome) = (self.transaction.append.take(), outcome?);
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);
         if let Some(cursor) = parsed.declares() {
@@ -370,6 +385,9 @@ impl Session {
         }
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
         // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
+        if let Some(append) = append {
+            Box::pin(append.commit()).await?;
+        }
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement(&request.caller.scope).await?;
             self.has_committed_early = parsed.may_run_again() && self.is_between_batches();

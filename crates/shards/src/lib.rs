@@ -24,6 +24,7 @@ mod duty;
 mod encoders;
 mod errand;
 mod gate;
+mod history;
 mod inlined;
 #[cfg(test)]
 #[allow(dead_code)]
@@ -61,7 +62,7 @@ mod writers;
 
 pub use changes::only_own_rows;
 pub use commit::KeyChecker;
-pub use gate::hold_steps;
+pub use gate::{hold_steps, pass as pass_gate};
 pub use inlined::{Kept, gather, keep};
 pub use node::Shards;
 pub use running::Origin;

@@ -6,6 +6,7 @@ mod codecs;
 mod column;
 mod footer;
 mod nested;
+mod numbers;
 mod pages;
 mod spark;
 mod statistics;
@@ -17,18 +18,19 @@ use std::{ops::Range, sync::Arc};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
     array::AsArray,
-    datatypes::{DataType, Field, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
+    datatypes::{DataType, Field, Fields, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
 pub use batches::GroupReader;
 use checked::CheckedGroup;
 pub use column::ParquetColumn;
 use formats::columns::{self, TYPE_KEY};
 use model::{BATCH_BYTES, BATCH_ROWS, Numeric, TableColumn, Type};
+pub use nested::each_as_json;
 use pages::Pages;
 use parquet::{
     arrow::{
         ARROW_SCHEMA_META_KEY, ProjectionMask,
-        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader},
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader, RowGroups},
         parquet_to_arrow_field_levels,
     },
     basic::{ConvertedType, Encoding, LogicalType, Type as Physical},
@@ -36,7 +38,7 @@ use parquet::{
     schema::types::Type as Node,
 };
 use spark::Calendar;
-pub use statistics::Estimator;
+pub use statistics::{Estimator, possible_values};
 pub use write::{EncodedGroup, GroupEncoder, ParquetLayout, ParquetWriter};
 
 use crate::{File, exact::guessed_numeric, names};
@@ -91,11 +93,37 @@ pub struct Stored {
     pub is_list_of_nothing: bool,
 }
 
+impl Stored {
+    /// For values that are in no file.
+    pub fn plain(ty: Type) -> Self {
+        Self { ty, calendar: Calendar::Gregorian, is_int96: false, seems_all_null: false, is_list_of_nothing: false }
+    }
+}
+
 impl ParquetFile {
     /// This blocks, as all reading does.
     pub fn open(file: File) -> Result<Self> {
+        let file = Self::of_table(file)?;
+        let is_lost = |name: &String| file.fields().iter().all(|it| it.name() != name);
+        if let Some(name) = range_index(file.footer()).filter(is_lost) {
+            bail!(
+                "cannot read {}: pandas has stored its index \"{name}\" as a range, and not as a column. Write the file \
+                 with index=True, or with index=False to do without it",
+                file.file.location
+            );
+        }
+        Ok(file)
+    }
+
+    /// As `open`, where a log says which columns there are.
+    pub fn of_table(file: File) -> Result<Self> {
         let unread = format!("cannot read {}", file.location);
         Self::describe(file).context(unread)
+    }
+
+    /// Its columns as Parquet's own schema has them, with their field ids.
+    pub fn fields(&self) -> &Fields {
+        self.in_nanoseconds.schema().fields()
     }
 
     fn describe(file: File) -> Result<Self> {
@@ -153,12 +181,6 @@ impl ParquetFile {
             columns.push(TableColumn { name, ty, not_null: false });
             fields.push(field);
         }
-        if let Some(name) = range_index(found.metadata()).filter(|name| columns.iter().all(|it| it.name != *name)) {
-            bail!(
-                "pandas has stored its index \"{name}\" as a range, and not as a column. Write the file with \
-                 index=True, or with index=False to do without it"
-            );
-        }
         let written: Vec<_> = columns.iter().map(|column| column.name.clone()).collect();
         columns.iter_mut().zip(names::distinct(&written)).for_each(|(column, name)| column.name = name);
         let schema = found.parquet_schema();
@@ -182,8 +204,9 @@ impl ParquetFile {
         if suspects.is_empty() || spark::version(self.footer()).is_some() {
             return Ok(None);
         }
-        let read =
-            |metadata| self.decoder(metadata, group, &suspects, BATCH_ROWS, buffer_bytes / 2).map(|it| it.batches);
+        let read = |metadata| {
+            self.decoder(metadata, group, &suspects, (BATCH_ROWS, buffer_bytes / 2), false).map(|it| it.batches)
+        };
         for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
             for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
                 let kept =
@@ -244,8 +267,8 @@ impl ParquetFile {
         metadata: &ArrowReaderMetadata,
         group: usize,
         own: &[usize],
-        most_rows: usize,
-        buffer_bytes: usize,
+        (most_rows, buffer_bytes): (usize, usize),
+        takes_numbers: bool,
     ) -> Result<Decoder> {
         let sizes = self.footer().row_group(group);
         let chunks: Vec<_> = own.iter().flat_map(|&own| &sizes.columns()[self.leaves[own].clone()]).collect();
@@ -258,8 +281,6 @@ impl ParquetFile {
         memory::check_room(4 * row_bytes.min(1 << 40) as usize)?;
         let pages = Pages::new(&self.file, &chunks, buffer_bytes)?;
         let (schema, fields) = (metadata.parquet_schema(), metadata.schema().fields());
-        let levels =
-            parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, own.iter().copied()), Some(fields))?;
         let coded = own.iter().filter(|&&own| matches!(fields[own].data_type(), DataType::Dictionary(..)));
         let checked = CheckedGroup {
             pages,
@@ -268,8 +289,21 @@ impl ParquetFile {
             batch_rows: (BATCH_BYTES / row_bytes as usize).clamp(1, most_rows),
             coded_leaves: coded.map(|&own| self.leaves[own].start).collect(),
         };
+        let (mut numbers, mut others) = (Vec::new(), Vec::new());
+        for (at, &own) in own.iter().enumerate() {
+            let chunk = self.chunk(group, own).filter(|_| takes_numbers);
+            match chunk.and_then(|chunk| numbers::decoder(chunk, fields[own].data_type())) {
+                Some(begin) => {
+                    let pages =
+                        checked.column_chunks(self.leaves[own].start)?.next().context("a column has no chunk")?;
+                    numbers.push((at, begin(pages?)));
+                }
+                None => others.push(own),
+            }
+        }
+        let levels = parquet_to_arrow_field_levels(schema, ProjectionMask::roots(schema, others), Some(fields))?;
         let batches = ParquetRecordBatchReader::try_new_with_row_groups(&levels, &checked, checked.batch_rows, None)?;
-        Ok(Decoder { batches, pages: checked.pages, batch_rows: checked.batch_rows })
+        Ok(Decoder { batches, numbers, pages: checked.pages, batch_rows: checked.batch_rows })
     }
 
     fn footer(&self) -> &ParquetMetaData {
@@ -278,7 +312,9 @@ impl ParquetFile {
 }
 
 struct Decoder {
+    /// It has all columns but the `numbers`, which are in order and come with their places among all.
     batches: ParquetRecordBatchReader,
+    numbers: Vec<(usize, Box<dyn numbers::Numbers>)>,
     pages: Pages,
     batch_rows: usize,
 }
@@ -329,7 +365,9 @@ fn smallest_form(read_as: &DataType, footer: &ParquetMetaData, leaf: usize) -> D
     };
     let column = footer.file_metadata().schema_descr().column(leaf);
     match *read_as {
-        DataType::Decimal128(precision @ ..=18, scale) if column.physical_type() == Physical::INT64 => {
+        DataType::Decimal128(precision @ ..=18, scale)
+            if matches!(column.physical_type(), Physical::INT32 | Physical::INT64) =>
+        {
             DataType::Decimal64(precision, scale)
         }
         // The library would give the entries of any other dictionary, such as one of JSON, as bytes.

@@ -115,10 +115,13 @@ impl DefinitionBinder<'_, '_> {
             | Statement::Derived(_)
             | Statement::CancelQuery(_)
             | Statement::Bookmark { .. }
+            | Statement::Clone(_)
+            | Statement::Purge(_)
             | Statement::Session(_)
             | Statement::Steps { .. }
             | Statement::User(_)
             | Statement::Location(_)
+            | Statement::Subscription(_)
             | Statement::ResourceGroup(_)
             | Statement::Acl { .. } => {}
         }
