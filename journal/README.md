@@ -456,3 +456,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3063](3063-a-fifth-of-an-update-is-out-of-reach.md) Why copying chunks cannot bring an UPDATE to a fifth
 - [3160](3160-a-subscription-is-fenced-by-its-position.md) A subscription is fenced by its position
 - [3161](3161-folding-changes.md) A round of changes is one statement for each table
+- [3100](3100-an-overload-keeps-its-throughput.md) An overload keeps its throughput
+- [3101](3101-what-a-small-commit-waits-for.md) What a small commit waits for
+- [3102](3102-what-a-large-tenants-scans-cost.md) What a large tenant's scans cost
