@@ -171,7 +171,7 @@ mod compressed {
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Vec<u8>>, D::Error> {
         let packed = Vec::<Vec<u8>>::deserialize(deserializer)?;
         let rows = transpose(packed.iter().map(|column| model::decode(&zstd::decode_all(&column[..])?)));
-        Ok(rows.map_err(de::Error::custom)?.iter().map(model::encode_exactly).collect())
+        Ok(rows.map_err(de::Error::custom)?.iter().map(|row| model::encode(row).to_vec()).collect())
     }
 
     fn transpose(lines: impl Iterator<Item = Result<Vec<Value>>>) -> Result<Vec<Vec<Value>>> {
