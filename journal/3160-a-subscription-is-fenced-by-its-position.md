@@ -14,7 +14,7 @@ The source hears of a position only after that commit. After any error the appli
 
 | option | verdict |
 |---|---|
-| The catalog's leader | Chosen. The election already finds and replaces a node that is dead, paused or cut off. The applier costs about a third of the 29 µs that a change takes in the cluster, so 20,000 a second are a fifth of a core there |
+| The catalog's leader | Chosen. The election already finds and replaces a node that is dead, paused or cut off. The applier costs about a third of the 30 to 45 µs that a change takes in the cluster, so 20,000 a second are a quarter of a core there |
 | A lease for each subscription, spread over the nodes | A second failure detector. It would matter from about 100,000 changes a second in all, or with dozens of subscriptions |
 
 A paused leader still holds the slot, until the source's `wal_sender_timeout`. Its successor ends that WAL sender, which it knows by an `application_name` that has the subscription's id.
