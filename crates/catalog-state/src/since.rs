@@ -91,6 +91,7 @@ impl Change {
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
             Self::Subscription(_) => ClusterVersion::V8,
+            Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }
     }
 }

@@ -73,7 +73,7 @@ impl Shards {
         let is_ours = |replica: &&Replica| replica.node == self.0.me && FileId::in_replica(segment, **replica) == file;
         let (replica, shard) =
             (*segment.holders.iter().find(is_ours)?, self.0.catalog.latest().shard_at(segment.hashes.0).id);
-        Some(Step::Lose { shard, replica, segments: vec![(segment.table, segment.id)] })
+        Some(Step::Lose { shard, replica, segments: self.sharers_of(segment) })
     }
 
     /// Does `check` in the background until it succeeds. What put the other holders out of reach may hide the catalog too.
@@ -108,6 +108,10 @@ impl Shards {
             return error;
         }
         let latest = self.0.catalog.latest();
+        if latest.was_past(segment.table) {
+            return Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the past state of the table is no longer kept")
+                .with_detail("Its files were given up for their room, or are lost.");
+        }
         let name = latest.table_by_id(segment.table).map(|table| format!("\"{}.{}\"", table.schema, table.name));
         let (name, shard) = (name.unwrap_or_else(|| segment.table.to_string()), segment.shard);
         Error::new(

@@ -45,6 +45,11 @@ impl Room {
         *self.shortage.lock() = Some((bytes, Instant::now()));
     }
 
+    /// Whether the last probe found no room for a single byte.
+    pub fn is_refusing(&self) -> bool {
+        self.had_no_room.load(Relaxed)
+    }
+
     /// After each probe of the disk. It blocks.
     pub fn probed(&self, disk: &Disk, had_no_room: bool) {
         let shortage = self.shortage.lock().filter(|(_, since)| since.elapsed() < SHORTAGE_REMEMBERED);

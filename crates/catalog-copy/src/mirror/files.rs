@@ -7,7 +7,7 @@ use catalog_state::{
     records::{Key, Record},
     segment::{Listing, ManifestId},
     state::{
-        Intents, manifests,
+        Intents, history, manifests,
         readable::Readable,
         recovery::Recovery,
         rows::{FrozenRows, ReadRows, Rows, Space, successor},
@@ -42,12 +42,12 @@ struct IndexedFile {
 /// Adds or replaces a listing.
 pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
     let Segment { table, id, shard, ref holders, .. } = listing.segment;
-    if let Some(old) = rows.read::<IndexedFile>(&file_key(id, manifest))? {
+    if let Some(old) = rows.read::<IndexedFile>(&file_key(id, manifest, table))? {
         rows.erase(&unheld_key(old.file.shard, table, id))?;
     }
     let is_vector = listing.segment.kind == SegmentKind::Deletions;
     let file = File { shard, removed: listing.removed };
-    rows.write(&file_key(id, manifest), &IndexedFile { file, added: listing.added, is_vector })?;
+    rows.write(&file_key(id, manifest, table), &IndexedFile { file, added: listing.added, is_vector })?;
     match listing.removed {
         Some(removed) => manifests::touch(rows, manifest, listing, removed)?,
         None if holders.iter().any(|holder| holder.node == me) => {}
@@ -60,11 +60,23 @@ pub fn put(rows: &mut Rows, me: NodeId, manifest: ManifestId, listing: &Listing)
 pub fn unindex(rows: &mut Rows, manifest: ManifestId, listing: &Listing) -> io::Result<()> {
     let Segment { table, id, shard, .. } = listing.segment;
     rows.erase(&unheld_key(shard, table, id))?;
-    rows.erase(&file_key(id, manifest))
+    rows.erase(&file_key(id, manifest, table))
 }
 
-fn file_key(id: SegmentId, manifest: ManifestId) -> Vec<u8> {
-    Space::File.key(id.numbers().into_iter().chain([manifest.number()]))
+/// Clones list one file under several tables, and each listing keeps it.
+fn file_key(id: SegmentId, manifest: ManifestId, table: TableId) -> Vec<u8> {
+    Space::File.key(id.numbers().into_iter().chain([manifest.number(), table.0.into()]))
+}
+
+/// All that list the file, each with its manifest and its table.
+fn indexed(rows: &FrozenRows, id: SegmentId) -> impl Iterator<Item = (ManifestId, TableId, IndexedFile)> {
+    let prefix = Space::File.key(id.numbers());
+    or_stop(rows.scan(prefix.clone(), &prefix)).map(move |row| {
+        let (key, file) = or_stop(row);
+        let [manifest, table] = [0, 1].map(|at| u64::from_be_bytes(key[prefix.len()..].as_chunks::<8>().0[at]));
+        let manifest = u32::try_from(manifest).map_or(ManifestId::Replicated, |it| ManifestId::Shard(ShardId(it)));
+        (manifest, TableId(table as u32), file)
+    })
 }
 
 fn unheld_key(shard: ShardId, table: TableId, id: SegmentId) -> Vec<u8> {
@@ -96,6 +108,18 @@ impl Mirror {
         let find = |rows: &FrozenRows, (manifest, table, id)| manifests::find(rows, manifest, table, id);
         let listings = in_batches(self.store.clone(), Space::Unheld.key([shard.0.into()]), find).flatten();
         listings.filter(move |listing| listing.added <= version).map(|listing| listing.segment)
+    }
+
+    /// Gives the way to read those of `present` that name this file, which needs no lock. They are in the order of their tables.
+    pub fn listings_of(&self, id: SegmentId, shard: ShardId) -> impl FnOnce() -> Vec<Segment> + use<> {
+        let (store, version) = (self.store.clone(), self.version());
+        move || {
+            let rows = store.rows();
+            let present = indexed(&rows, id).filter(|(.., it)| it.file.shard == shard && it.file.removed.is_none());
+            let listings =
+                present.filter_map(|(manifest, table, _)| or_stop(manifests::find(&*rows, manifest, table, id)));
+            listings.filter(|listing| listing.added <= version).map(|listing| listing.segment).collect()
+        }
     }
 
     /// The segments that only older snapshots read, each with this node's replica that should have its file.
@@ -148,6 +172,8 @@ impl Mirror {
             version: self.version(),
             gc_watermark: self.records.gc_watermark,
             readable: self.readable.clone(),
+            let_go_through: self.let_go_through,
+            unfollowed: self.unfollowed.clone(),
             intents,
             replicas: self.replicas().collect(),
             last_shard: self.records.last_shard(),
@@ -186,6 +212,9 @@ pub struct Needed {
     version: Version,
     gc_watermark: Version,
     readable: Readable,
+    let_go_through: Version,
+    /// The store has their listings until the next update, but no longer hears of their removal.
+    unfollowed: Vec<ManifestId>,
     intents: Intents,
     replicas: BTreeSet<(ShardId, u64)>,
     last_shard: Option<ShardId>,
@@ -216,11 +245,13 @@ impl Needed {
 
     /// After a split, older snapshots list the segment under the shard that was split.
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
-        let prefix = Space::File.key(id.numbers());
-        let files = or_stop(self.rows.scan::<IndexedFile>(prefix.clone(), &prefix)).map(|row| or_stop(row).1);
-        let is_seen = |it: &IndexedFile, removed| {
-            removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed))
+        let is_seen = |table, it: &IndexedFile, removed| {
+            let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, table));
+            removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed)) && !is_let_go()
         };
-        files.filter(move |it| it.file.removed.is_none_or(|removed| is_seen(it, removed))).map(|it| it.file.shard)
+        let files = indexed(&self.rows, id).filter(|(manifest, ..)| !self.unfollowed.contains(manifest));
+        files
+            .filter(move |(_, table, it)| it.file.removed.is_none_or(|removed| is_seen(*table, it, removed)))
+            .map(|(.., it)| it.file.shard)
     }
 }
