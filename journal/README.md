@@ -450,5 +450,16 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [2942](2942-ids-for-views.md) Ids for views and partitions
 - [3020](3020-merges-at-the-end-of-a-parallel-load.md) Merges at the end of a parallel load
 - [3021](3021-what-small-nodes-gain-from-warmth.md) Packs stay open, and what else was tried for cold nodes
+- [3060](3060-plans-for-what-tools-write.md) Plans for what tools write
+- [3061](3061-one-table-for-two-workers.md) One table for two workers
+- [3062](3062-keys-that-repeat-now-and-then.md) Keys that repeat now and then
+- [3063](3063-a-fifth-of-an-update-is-out-of-reach.md) Why copying chunks cannot bring an UPDATE to a fifth
 - [3160](3160-a-subscription-is-fenced-by-its-position.md) A subscription is fenced by its position
 - [3161](3161-folding-changes.md) A round of changes is one statement for each table
+- [3100](3100-an-overload-keeps-its-throughput.md) An overload keeps its throughput
+- [3101](3101-what-a-small-commit-waits-for.md) What a small commit waits for
+- [3102](3102-what-a-large-tenants-scans-cost.md) What a large tenant's scans cost
+- [3080](3080-long-work-yields.md) Long work yields to queries
+- [3081](3081-spill-space-is-taken-back.md) Spill space is taken back from whoever holds most
+- [3082](3082-kept-work-on-400-nodes.md) What 400 nodes showed of kept work
+- [3083](3083-sessions-can-be-listed-and-ended.md) Sessions can be listed and ended, and a drain does end
