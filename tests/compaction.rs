@@ -10,7 +10,7 @@ use std::{
 use futures::future::join_all;
 
 use crate::{
-    harness::{Client, Cluster, eventually},
+    harness::{Client, Cluster, USUAL_OPTIONS, eventually},
     shop::{Shop, balanced},
 };
 
@@ -177,7 +177,8 @@ async fn deletions_and_open_transactions_outlast_a_split_and_a_move() {
 
 #[tokio::test]
 async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
-    let cluster = Cluster::on_files(4).await;
+    // What is dropped or emptied stays for as long as history does, which is a day by default.
+    let cluster = Cluster::on_files_with(4, &format!("{USUAL_OPTIONS} --history 1")).await;
     let [client, reader, slow] = [cluster.connect(1).await, cluster.connect(2).await, cluster.connect(3).await];
     let create = |name| format!("CREATE TABLE {name} AS SELECT g AS id, 0 AS v FROM generate_series(1, 1000) g");
     client.run(&create("kept")).await;

@@ -108,8 +108,9 @@ async fn a_copy_outlives_a_worker_that_dies_under_it() {
         std::fs::read_dir(&partial).unwrap().next().is_some()
     })
     .await;
+    sink.send(text.slice(half..half + 3)).await.unwrap();
     cluster.kill([4]).await;
-    sink.send(text.slice(half..)).await.unwrap();
+    sink.send(text.slice(half + 3..)).await.unwrap();
     assert_eq!(patiently(sink.as_mut().finish()).await.unwrap(), rows as u64);
     assert_eq!(client.row("SELECT count(*), count(DISTINCT id) FROM t").await, format!("{rows}|{rows}"));
 }

@@ -33,8 +33,7 @@ pub const USUAL_OPTIONS: &str = "--memory 256MiB --threads 2";
 /// Of one node. A test that gives it hundreds leaves them idle, and need not have the machine to itself.
 const MOST_BUSY_THREADS: u64 = 4;
 
-/// For tests that count or damage files: every write makes some, and all that stay are of present rows.
-const ONLY_PRESENT_FILES: [(&str, &str); 2] = [("SHARDLINE_INLINE_LIMIT", "0"), ("SHARDLINE_HISTORY", "0")];
+const NO_INLINING: (&str, &str) = ("SHARDLINE_INLINE_LIMIT", "0");
 
 /// A local cluster that is stopped and deleted when dropped. Nodes are numbered from 1, as in their names.
 pub struct Cluster {
@@ -89,7 +88,7 @@ impl Cluster {
 
     pub fn unstarted_on_files() -> Self {
         let mut cluster = Self::unstarted();
-        cluster.variables.extend(ONLY_PRESENT_FILES);
+        cluster.variables.push(NO_INLINING);
         cluster
     }
 
@@ -107,7 +106,7 @@ impl Cluster {
     pub async fn on_disk(nodes: usize, options: &str) -> Self {
         let mut cluster =
             Self::unstarted_in(TempDir::with_prefix_in("shardline-", env!("CARGO_TARGET_TMPDIR")).unwrap());
-        cluster.variables.extend(ONLY_PRESENT_FILES);
+        cluster.variables.push(NO_INLINING);
         cluster.up(nodes, options).await
     }
 

@@ -21,9 +21,13 @@ async fn the_catalog_outlives_its_voters() {
     let client = cluster.connect(10).await;
     client.run("CREATE TABLE old AS SELECT n FROM generate_series(1, 200000) n; CREATE TABLE new (n bigint)").await;
     eventually("each shard has a replica on another node", async || client.row(ON_VOTERS_ALONE).await == "0").await;
-    let voters = client.rows("SELECT substr(node, 2)::int FROM shardline.nodes WHERE is_voter ORDER BY 1").await;
-    let voters = Vec::from_iter(voters.iter().map(|number| number.parse::<usize>().unwrap()));
-    let others = Vec::from_iter((1..=10).filter(|number| !voters.contains(number)));
+    let numbers = async |condition: &str| {
+        let rows =
+            client.rows(&format!("SELECT substr(node, 2) FROM shardline.nodes WHERE {condition} ORDER BY id")).await;
+        Vec::from_iter(rows.iter().map(|number| number.parse::<usize>().unwrap()))
+    };
+    // The standbys are those of the others that joined first.
+    let (voters, others) = (numbers("is_voter").await, numbers("NOT is_voter").await);
     let (standby, client) = (others[0], cluster.connect(others[4]).await);
 
     let acknowledged = AtomicU64::new(0);

@@ -55,7 +55,8 @@ impl Coordinator {
     ) {
         let (most_bytes, before) = (most_segments_bytes(&self.uncommitted), listed_bytes(&written.segments));
         let used_bytes = self.uncommitted.used_bytes() + uncounted_bytes;
-        if used_bytes <= most_bytes / 2 {
+        // A savepoint and a statement's plan each copy the listings, so the merge must come well before the limit.
+        if used_bytes <= most_bytes / 4 {
             return;
         }
         self.shards.merge_uncommitted(snapshot, table, intent, &mut written.segments).await;

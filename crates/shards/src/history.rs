@@ -30,9 +30,10 @@ const REST_PER_STATE: Duration = Duration::from_millis(2);
 /// Counting their bytes reads all of the node's listings, and may take this part of the time.
 const COUNTING_ONE_IN: u32 = 100;
 
-/// A search for lost files reads all listings of the cluster. A drain may be waiting for it.
+/// A search for lost files reads all listings of the cluster. A drain may be waiting for it, and so may an operator
+/// who has dropped or emptied a table because it had lost a file.
 const INSPECT_EVERY: Duration = Duration::from_secs(300);
-const INSPECT_EVERY_WHILE_NODES_LEAVE: Duration = Duration::from_secs(10);
+const INSPECT_EVERY_WHILE_AWAITED: Duration = Duration::from_secs(10);
 
 /// A statement that names a past state, or lists them, holds all in memory, at about 100 bytes each.
 const MOST_STATES: u64 = 4096;
@@ -57,27 +58,36 @@ struct Counted {
 impl Shards {
     /// It does nothing unless this node leads.
     pub(crate) async fn trim_history(&self, kept_for: Duration) -> Infallible {
-        let (mut inspected, mut rest) = (Instant::now(), Duration::ZERO);
+        let (mut inspected, mut rest) = ((Instant::now(), None), Duration::ZERO);
         loop {
             sleep(LOOK_EVERY + rest).await;
             let latest = self.0.catalog.latest();
             let states = if self.0.catalog.is_leader() { latest.past_states() } else { Vec::new() };
             rest = REST_PER_STATE * states.len() as u32;
             if !states.is_empty() {
-                let lost = self.lost_tables(&latest, &mut inspected).await.unwrap_or_default();
+                let lost = self.lost_tables(&latest, &states, &mut inspected).await.unwrap_or_default();
                 self.drop_states(&latest, spent(&latest, &states, kept_for, &lost)).await;
             }
         }
     }
 
-    async fn lost_tables(&self, latest: &Snapshot, inspected: &mut Instant) -> Result<BTreeSet<TableId>> {
+    /// `inspected` is when it last looked, and the newest state that a drop or a truncation had ended by then.
+    async fn lost_tables(
+        &self,
+        latest: &Snapshot,
+        states: &[PastState],
+        inspected: &mut (Instant, Option<TableId>),
+    ) -> Result<BTreeSet<TableId>> {
+        let given_up = states.iter().filter(|state| matches!(state.ended_by, Ending::Drop | Ending::Truncate));
+        let newest = given_up.map(|state| state.id).max();
         let mut stand_ins = latest.shard_map().shards.iter().flat_map(|shard| latest.all_replicas(shard));
         let do_nodes_leave =
             stand_ins.any(|it| latest.member(it.node).is_some_and(|member| member.state != MemberState::Active));
-        if inspected.elapsed() < if do_nodes_leave { INSPECT_EVERY_WHILE_NODES_LEAVE } else { INSPECT_EVERY } {
+        let is_awaited = do_nodes_leave || newest > inspected.1;
+        if inspected.0.elapsed() < if is_awaited { INSPECT_EVERY_WHILE_AWAITED } else { INSPECT_EVERY } {
             return Ok(BTreeSet::new());
         }
-        *inspected = Instant::now();
+        *inspected = (Instant::now(), newest);
         let report = self.0.catalog.replication_of_all(self.0.catalog.pin().await?.down()).await?;
         Ok(report.tables.into_iter().filter(|(_, it)| it.lost > 0).map(|(table, _)| table).collect())
     }

@@ -107,7 +107,7 @@ impl Cluster {
             drop(ended.set(recovered.await));
         });
         assert!(self.run_until(PATIENCE, |_| outcome.get().is_some()), "a recovery never ended");
-        outcome.get().unwrap().clone()
+        outcome.get().unwrap().clone().inspect(|()| self.was_recovered = true)
     }
 
     pub fn segment_files(&self, machine: usize) -> usize {

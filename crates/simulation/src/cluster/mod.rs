@@ -74,6 +74,7 @@ pub struct Cluster {
     policy: Policy,
     domains: usize,
     pub has_clones: bool,
+    was_recovered: bool,
 }
 
 #[derive(Default)]
@@ -145,6 +146,7 @@ impl Cluster {
             policy,
             domains,
             has_clones: false,
+            was_recovered: false,
         };
         for _ in 0..machines {
             let machine = cluster.add_machine();
@@ -487,7 +489,7 @@ impl Cluster {
             self.note(format_args!("n{machine} ends: {error}"));
             let is_expected = match error.state {
                 SqlState::OBJECT_IN_USE => self.has_clones,
-                SqlState::CATALOG_RECOVERED => true,
+                SqlState::CATALOG_RECOVERED => self.was_recovered,
                 SqlState::INVALID_PARAMETER_VALUE => self.may_be_refused,
                 _ => self.may_halt,
             };
