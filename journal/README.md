@@ -463,3 +463,14 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3081](3081-spill-space-is-taken-back.md) Spill space is taken back from whoever holds most
 - [3082](3082-kept-work-on-400-nodes.md) What 400 nodes showed of kept work
 - [3083](3083-sessions-can-be-listed-and-ended.md) Sessions can be listed and ended, and a drain does end
+- [2962](2962-timings-of-a812e062.md) Timings of a812e062
+- [3001](3001-the-catalog-outlives-its-voters.md) The catalog outlives its voters
+- [3040](3040-where-the-time-goes.md) Where the time goes
+- [3041](3041-finishing-times.md) Finishing times in EXPLAIN ANALYZE
+- [3120](3120-clones-and-past-states.md) Clones, and past states that are clones
+- [3121](3121-incremental-backups.md) An incremental backup compares values
+- [3140](3140-which-libraries-read-the-lake.md) Which libraries read the lake
+- [3141](3141-a-table-is-a-set-of-files.md) A lake's table is a set of files
+- [3142](3142-an-append-and-its-catalog.md) An append to Iceberg, and its catalog
+- [3143](3143-large-uploads-and-the-metadata-service.md) Large uploads, and the metadata service
+- [3146](3146-joins-over-iceberg-against-duckdb.md) Joins over Iceberg against DuckDB

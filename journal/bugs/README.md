@@ -660,3 +660,17 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [2980](2980-a-range-went-to-a-dead-node.md) A range went to a dead node
 - [2981](2981-batches-took-all-the-room-of-sessions.md) Batches took all the room of sessions
 - [3103](3103-a-commit-went-into-the-reserve.md) A small commit went into a disk's reserve
+- [2940](2940-a-defaults-constant-followed-no-rename.md) A default's constant followed no rename
+- [2960](2960-a-long-value-told-of-a-hidden-row.md) A long value told of a hidden row
+- [2961](2961-few-groups-were-added-row-by-row.md) Few groups were added row by row
+- [3000](3000-two-tests-that-assumed-a-layout.md) Two tests that assumed a layout
+- [3002](3002-a-voter-stood-in-for-the-only-other-replica.md) A voter stood in for the only other replica
+- [3003](3003-an-old-voter-could-not-follow-a-recovery.md) An old voter could not follow a recovery
+- [3004](3004-the-fuzzer-gave-way-to-the-other-tests.md) The fuzzer gave way to the other tests
+- [3005](3005-a-dropped-table-kept-its-damage.md) A dropped table kept its damage
+- [3006](3006-a-transaction-merged-its-files-too-late.md) A transaction merged its files too late
+- [3085](3085-a-copy-on-a-filling-disk.md) A COPY failed when its own node's disk filled
+- [3086](3086-the-name-of-an-orphaned-derived-table.md) The name of a derived table outlived its base table
+- [3122](3122-a-dropped-table-stayed-its-owners.md) A dropped table stayed its owner's
+- [3144](3144-a-line-of-json-took-the-node.md) A line of JSON took a node's memory
+- [3145](3145-a-read-only-session-appended.md) A read-only session appended to an Iceberg table
