@@ -7,4 +7,4 @@ By reading, they then count as heavy, and heavy threads get a tenth of a core th
 
 **Wrong guess.** That other builds on the machine took the CPU. With half of the machine kept for CI, it failed again.
 
-**Fix.** The test judges a time, so it runs on four cores of its own. It takes about ten minutes, so it cannot wait for the other such stages. Its seeds, queries and timeout are unchanged.
+**Fix.** The test judges a time, so it runs on four cores of its own. It took 585 s beside other work, so it cannot wait for the other such stages. Its seeds, queries and timeout are unchanged.
