@@ -13,7 +13,7 @@ Most figures are from a crowded machine and from models smaller than the target.
 | [Raft's log](2600-a-file-for-the-log.md) | Eight of eight loads into 400 nodes | A load failed while the machine had twelve runnable threads for each core |
 | [Loads](2900-what-a-load-pays-for.md) | A thirtieth of the files. [Queries straight after one](3020-merges-at-the-end-of-a-parallel-load.md) cost 1.11 times what they do later | With compaction, 2.6 times DuckDB's CPU, where the aim is 2. Admission leaves 58% of 50 machines idle. One COPY is parsed on one thread. The limit is about 45,000 files |
 | Changing a table | [Rewrites](2642-a-rewrite-beside-its-writers.md) commit beside writers. [A wider number and a constant default](2903-a-wider-number-and-a-constant-default.md) rewrite nothing | A plain `UPDATE` still writes whole rows, at dozens of times DuckDB's CPU ([2705](2705-what-an-update-of-a-wide-row-costs.md)) |
-| [Text keys](2880-texts-and-uuids-travel-as-numbers.md) and [tools' queries](3060-plans-for-what-tools-write.md) | 1.33 times DuckDB's CPU on the held-out warehouse at a812e062. Since then a fifth less on queries that we tuned to | 0.8, and a third of the bytes. Eight times the speed for ranges on 16 nodes. Large answers over several endpoints |
+| [Text keys](2880-texts-and-uuids-travel-as-numbers.md) and [tools' queries](3060-plans-for-what-tools-write.md) | 1.13 to 1.21 times DuckDB's CPU on [the held-out warehouse](3007-the-held-out-warehouse.md), where 2668466f takes 1.8 to 2.1 | 0.8, a third of the bytes, and the night, which takes 1.9 times. Eight times the speed for ranges on 16 nodes. Large answers over several endpoints |
 | [Being many](2861-what-nodes-and-pairs-spend.md), and [CPU within a node](2840-where-a-nodes-cpu-goes.md) | 1.0 to 1.1 times DuckDB's CPU on 400 nodes. [Ten further ideas](3021-what-small-nodes-gain-from-warmth.md) gave 2% | 0.6. The mix breaks at 18,000 an hour with half of the cores idle. Profile-guided optimisation |
 | [Long statements](2821-long-statements-under-faults.md) | They keep their work, and end right on 400 nodes under a death every 80 s | That took 246 s, where the aim is 200. [The changes since](3082-kept-work-on-400-nodes.md) were not timed there |
 | [The night](3080-long-work-yields.md) | Beside two rebuilds, queries wait at most 1.5 times as long, and [spill space is taken back](3081-spill-space-is-taken-back.md) | Beside all seven statements, 2.2 and 7.4 times. About 30 stalls are left, and the aim is ten |

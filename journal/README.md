@@ -474,3 +474,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3142](3142-an-append-and-its-catalog.md) An append to Iceberg, and its catalog
 - [3143](3143-large-uploads-and-the-metadata-service.md) Large uploads, and the metadata service
 - [3146](3146-joins-over-iceberg-against-duckdb.md) Joins over Iceberg against DuckDB
+- [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
