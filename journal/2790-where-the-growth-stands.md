@@ -54,7 +54,8 @@ Three tests still judge elapsed time, and several count attempts on the real clo
 
 ## The independent tests
 
-All that they found was new, and is mended.
+The recorded check of 7fc25396 made 40,279 requests under 21 faults on a crowded machine, with no wrong answer or lost row. **It failed on times:** 53 statements took over 30 s, and a drain did not end within 270 s. Neither is explained.
+A subscription into a narrower key merges rows, which is open too. These were new, and are mended:
 
 | | |
 |---|---|

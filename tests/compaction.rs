@@ -197,6 +197,9 @@ async fn files_go_once_no_snapshot_sees_them_and_no_write_may_commit_them() {
     cluster.launcher("restart --node n4").await;
     let mut garbage = copies(&cluster);
     garbage.retain(|segment, _| !kept.contains_key(segment));
+    // The reader's snapshot would see these states, and rightly keep their files.
+    eventually("history has ended", async || client.row("SELECT count(*) FROM shardline.past_states").await == "0")
+        .await;
 
     client.run(&create("t")).await;
     reader.run(&format!("BEGIN; {TOTALS}")).await;
