@@ -55,11 +55,11 @@ Three tests still judge elapsed time, and several count attempts on the real clo
 ## The independent tests
 
 The recorded check of 7fc25396 made 40,279 requests under 21 faults on a crowded machine, with no wrong answer or lost row. **It failed on times:** 53 statements took over 30 s, and a drain did not end within 270 s. Neither is explained.
-A subscription into a narrower key merges rows, which is open too. These were new, and are mended:
+These were new, and are mended:
 
 | | |
 |---|---|
-| Lost rows | [A sort by ranges](bugs/2980-a-range-went-to-a-dead-node.md) under a death. [A voter that stood in](bugs/3002-a-voter-stood-in-for-the-only-other-replica.md), before a recovery |
+| Lost rows | [A sort by ranges](bugs/2980-a-range-went-to-a-dead-node.md) under a death. [A voter that stood in](bugs/3002-a-voter-stood-in-for-the-only-other-replica.md), before a recovery. [A subscription's key](bugs/3008-a-subscription-rounded-its-keys.md) |
 | Rights | [A dropped table](bugs/3122-a-dropped-table-stayed-its-owners.md) stayed its owner's. [A read-only session](bugs/3145-a-read-only-session-appended.md) appended to the lake |
 | Memory | [Batches](bugs/2981-batches-took-all-the-room-of-sessions.md) took all the room of sessions. [A line of JSON](bugs/3144-a-line-of-json-took-the-node.md) took 519 MiB |
 | Other | [An old voter](bugs/3003-an-old-voter-could-not-follow-a-recovery.md) could not follow a recovery |

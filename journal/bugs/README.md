@@ -674,3 +674,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3122](3122-a-dropped-table-stayed-its-owners.md) A dropped table stayed its owner's
 - [3144](3144-a-line-of-json-took-the-node.md) A line of JSON took a node's memory
 - [3145](3145-a-read-only-session-appended.md) A read-only session appended to an Iceberg table
+- [3008](3008-a-subscription-rounded-its-keys.md) A subscription rounded its keys

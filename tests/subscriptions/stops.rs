@@ -117,3 +117,17 @@ async fn a_cluster_that_was_put_back_refuses_the_slot_that_has_moved_on() {
     pair.subscribe("p").await;
     pair.agree_on(ALL).await;
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_key_that_our_type_would_round_stops_it_before_a_change_hits_two_rows() {
+    let pair = Pair::start(1, "CREATE TABLE other (id int)").await;
+    let rows = "INSERT INTO t VALUES ('2027-01-01 08:00', 1), ('2027-01-01 09:00', 2)";
+    pair.theirs.run(&format!("CREATE TABLE t (at timestamp PRIMARY KEY, v int); {rows}")).await;
+    pair.ours.run("CREATE TABLE t (at date, v int)").await;
+    pair.subscribe("p").await;
+    pair.agree_on("SELECT v FROM t").await;
+    pair.theirs.run("DELETE FROM t WHERE v = 1").await;
+    pair.stops_with("may not tell the source's keys apart").await;
+    assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "2");
+}

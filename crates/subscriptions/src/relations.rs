@@ -8,7 +8,7 @@ use catalog::{
     subscription::{SourceColumn, SubscribedTable},
 };
 use expression::oids;
-use model::{Error, FullName, Result, SqlState, TableColumn, interrupt};
+use model::{Error, FullName, Result, SqlState, TableColumn, Type, interrupt};
 
 use crate::source::pgoutput::Relation;
 
@@ -37,6 +37,25 @@ pub fn check_columns(name: &FullName, theirs: &[SourceColumn], ours: &[TableColu
         )
         .with_hint("Add it, with the default that the source gave to its old rows.")),
     }
+}
+
+/// Fails if our type of a key's column can round two of the source's keys to one. A change of either row would then hit both.
+pub fn check_key(relation: &Relation, ours: &[TableColumn]) -> Result<()> {
+    // With a full identity, rows that are equal here are changed one at a time.
+    let key = relation.identity.iter().filter(|_| !relation.has_full_identity).map(|&at| &relation.columns[at]);
+    for column in key {
+        let own = ours.iter().find(|own| own.name == column.name).map(|own| own.ty);
+        let (Some(own), Some(theirs)) = (own, oids::type_of(column.type_oid, column.type_modifier)) else { continue };
+        let is_exact = matches!(own, Type::Text | Type::SmallInt | Type::Integer | Type::BigInt | Type::LongNumeric)
+            || matches!((own, theirs), (Type::Varchar(_), Type::Text | Type::Varchar(_)) | (Type::Enum(_), _));
+        if !is_exact && !theirs.widens_to(own) {
+            let (name, table) = (&column.name, &relation.name);
+            let message = format!("column \"{name}\" of \"{table}\" may not tell the source's keys apart");
+            let hint = format!("Give it the type {}, and have the table copied again.", sql::declaration(theirs));
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint(hint));
+        }
+    }
+    Ok(())
 }
 
 /// Fails if a column has been dropped or given another type since the table was `known`, and ours has not.

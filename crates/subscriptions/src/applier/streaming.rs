@@ -193,6 +193,7 @@ impl Applier {
         };
         let ours = relations::local_columns(&self.node.coordinator.catalog.latest(), &relation.name)?;
         relations::check_columns(&relation.name, &relation.columns, &ours)?;
+        relations::check_key(relation, &ours)?;
         if is_after_refresh && (&known.name, &known.columns) != (&relation.name, &relation.columns) {
             relations::check_followed(known, relation, &ours)?;
             (known.name, known.columns) = (relation.name.clone(), relation.columns.clone());
