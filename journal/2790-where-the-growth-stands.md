@@ -17,7 +17,7 @@ Most figures are from a crowded machine and from models smaller than the target.
 | [Being many](2861-what-nodes-and-pairs-spend.md), and [CPU within a node](2840-where-a-nodes-cpu-goes.md) | 1.0 to 1.1 times DuckDB's CPU on 400 nodes. [Ten further ideas](3021-what-small-nodes-gain-from-warmth.md) gave 2% | 0.6. The mix breaks at 18,000 an hour with half of the cores idle. Profile-guided optimisation |
 | [Long statements](2821-long-statements-under-faults.md) | They keep their work, and end right on 400 nodes under a death every 80 s | That took 246 s, where the aim is 200. [The changes since](3082-kept-work-on-400-nodes.md) were not timed there |
 | [The night](3080-long-work-yields.md) | Beside two rebuilds, queries wait at most 1.5 times as long, and [spill space is taken back](3081-spill-space-is-taken-back.md) | Beside all seven statements, 2.2 and 7.4 times. About 30 stalls are left, and the aim is ten |
-| Live traffic | [An overload keeps its throughput](3100-an-overload-keeps-its-throughput.md). An INSERT takes [four round trips](3101-what-a-small-commit-waits-for.md). A hundred writers reach 2,175 transactions a second | Sixteen reach 1,040. A join costs 8% less, and not a third. Half an hour was not run, nor a death under that load |
+| Live traffic | [An overload keeps its throughput](3100-an-overload-keeps-its-throughput.md). An INSERT takes [four round trips](3101-what-a-small-commit-waits-for.md). A hundred writers reach 2,175 transactions a second | Sixteen reach 1,040. A join costs 8% less, and not a third. [The held-out workload](3007-the-held-out-warehouse.md#the-help-desk) reaches about 2,600 joins a second. Half an hour was not run, nor a death under that load |
 | [Ids](2942-ids-for-views.md) | Views and partitions have ids and kinds | A serial's sequence is still a field of its table. The old model's code stays. `pg_dump` of 2,000 partitions takes 8 to 19 times PostgreSQL's time |
 | Ways back | [Clones and past states](3120-clones-and-past-states.md), [increments](3121-incremental-backups.md) of 1.1% for 1% of the rows, and [the recovery of the catalog](3001-the-catalog-outlives-its-voters.md) | Backups still hold SQL text, and no locations or groups. Keeping a state of 100,000 segments holds up commits for a time that nobody has measured |
 | [The lake](3141-a-table-is-a-set-of-files.md) | Iceberg and Delta are read, and Iceberg is appended to | 1.11 times DuckDB's CPU, where the aim is 1. Manifests are not pruned by partition. No table of Spark, Flink or Trino was read |
@@ -48,6 +48,7 @@ By chance, its live workload and the tuned one are both help desks, so they are 
 | f0327467 | up to 29 runnable threads for each core | 1,996 | Failed: three queries of the fuzzer met their timeout of 60 s. Alone they take 2, 3 and 6 s, and wait for nothing |
 | b475fc5b | 6 threads for each core | 1,980 | Failed in the same way. That test [now has cores of its own](bugs/3004-the-fuzzer-gave-way-to-the-other-tests.md) |
 | 7fc25396 | crowded | 1,446 | Failed: a decoder's text had changed, a new test took the wrong node for a standby, and [a transaction ran out of memory](bugs/3006-a-transaction-merged-its-files-too-late.md) |
+| 8f6b6e53 | quiet | | Failed: the fuzzer's timeout again, on [too few cores](bugs/3004-the-fuzzer-gave-way-to-the-other-tests.md) |
 
 Three tests still judge elapsed time, and several count attempts on the real clock. Two tests of memory each failed once on the crowded machine, outside CI, and nobody has found out why:
 `changes_of_rights_behind_an_open_snapshot_take_no_memory` grew by 6.3 MiB where 5 are allowed, and `a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling` reached 121 MiB where 116 are.

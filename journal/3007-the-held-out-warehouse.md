@@ -15,3 +15,17 @@
 Only the aim for the worst query is met. The night's `UPDATE` takes 49 to 56 times DuckDB's CPU, and its `MERGE` about six times.
 
 **The night's ratio was 1.13 to 1.24 at a812e062** ([2962](2962-timings-of-a812e062.md)). That was another day, and its core-seconds were not kept, so we cannot tell whether we have become slower or DuckDB's figure differed. The two builds should be timed side by side.
+
+## The help desk
+
+`helpdesk.py --gb 6 --seed 3 --rates 1000:200,4000:400 --seconds 20`, by the same method. All checked answers were right.
+
+| | 2668466f | 7fc25396 |
+|---|---|---|
+| 1,000 joins and 200 commits a second, which both serve: the joins' slowest 1%, ms | 150, 160, 124 | 69, 56, 63 |
+| 4,000 and 400 asked for: joins reached | 1,647, 1,650, 1,578 | 2,570, 2,857, 2,460 |
+| their slowest 1%, s | 28.5, 28.7, 31.1 | 9.6, 7.6, 11.2 |
+| that of the commits, ms | 60, 70, 72 | **90, 72, 84** |
+| requests that timed out | 0, 0, 579 | none |
+
+In the overload the new build uses 27.5 cores instead of 20, and its median commit takes twice as long.

@@ -7,4 +7,7 @@ By reading, they then count as heavy, and heavy threads get a tenth of a core th
 
 **Wrong guess.** That other builds on the machine took the CPU. With half of the machine kept for CI, it failed again.
 
-**Fix.** The test judges a time, so it runs on four cores of its own. It took 585 s beside other work, so it cannot wait for the other such stages. Its seeds, queries and timeout are unchanged.
+**Fix.** The test judges a time, so it runs among the stages that have ten cores of their own. Its seeds, queries and timeout are unchanged. Its slowest query then took 28 s, with sixteen seeds at once.
+
+**A second mistake.** To save time we then gave it four cores beside those stages, since it used two on average. It failed there, on a quiet machine: its nodes have six threads for heavy work, and PostgreSQL needs cores too.
+The margin is only twofold. The real remedy is cheaper joins on inequalities in very little memory.
