@@ -10,4 +10,6 @@ By reading, they then count as heavy, and heavy threads get a tenth of a core th
 **Fix.** The test judges a time, so it runs among the stages that have ten cores of their own. Its seeds, queries and timeout are unchanged. Its slowest query then took 28 s, with sixteen seeds at once.
 
 **A second mistake.** To save time we then gave it four cores beside those stages, since it used two on average. It failed there, on a quiet machine: its nodes have six threads for heavy work, and PostgreSQL needs cores too.
-The margin is only twofold. The real remedy is cheaper joins on inequalities in very little memory.
+
+**The deeper cause.** The query that failed there takes 22 s alone, on one thread. Its anti join reads 167,000 probe rows once for each block, and in 1 kB a block has a handful of rows.
+Beside a large probe side, a block now takes 128 rows or 32 KB even if it is refused them. Small inputs are cut as finely as before, so the tests cover what they did.

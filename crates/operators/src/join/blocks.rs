@@ -24,9 +24,16 @@ use crate::{batch::new_batch, limits::Limits, partitions::Partition, workers::yi
 /// Sorting a side costs about as much as searching for its rows in this many blocks (journal 1320).
 const MOST_UNSORTED_BLOCKS: usize = 4;
 
+/// Each block is a pass over the probe side. If that has so many rows, a block takes these few even when it is refused them.
+/// Only a `query_memory` of a few kilobytes is that small.
+const MANY_PROBE_ROWS: usize = 8192;
+const LEAST_BLOCK_ROWS: usize = 128;
+const LEAST_BLOCK_BYTES: usize = 32 << 10;
+
 pub fn join(Task { shape, limits, sharers, .. }: Task, whole_build: Partition, probe: Partition) -> Batches {
     Box::pin(try_stream! {
         let (all_rows, mut build) = (whole_build.rows(), whole_build.clone().read());
+        let least_rows = if probe.rows() >= MANY_PROBE_ROWS { LEAST_BLOCK_ROWS } else { 0 };
         let (mut unread_rows, mut whole_build, mut probe) = (all_rows, Some(whole_build), ProbeSide::Unsorted(probe));
         let flags_schema = schema_of([Type::Boolean; 2]);
         // Which probe rows have matched in earlier blocks, and which need no further match, batch for batch. Even these
@@ -35,12 +42,14 @@ pub fn join(Task { shape, limits, sharers, .. }: Task, whole_build: Partition, p
         let mut in_flight = limits.account.reservation();
         loop {
             let mut block = Resident::new(&shape, limits.budget(sharers));
+            let (mut rows, mut bytes) = (0, 0);
             while let Some(batch) = build.next().await {
                 let batch = batch?;
                 unread_rows -= batch.num_rows();
+                (rows, bytes) = (rows + batch.num_rows(), bytes + memory::batch_bytes(&batch));
                 block.ranges.merge(&KeyRanges::of(&shape, &batch));
                 block.push(batch)?;
-                if !block.fits() {
+                if !block.fits() && (rows >= least_rows || bytes >= LEAST_BLOCK_BYTES) {
                     break;
                 }
             }
