@@ -49,6 +49,7 @@ By chance, its live workload and the tuned one are both help desks, so they are 
 | b475fc5b | 6 threads for each core | 1,980 | Failed in the same way. That test [now has cores of its own](bugs/3004-the-fuzzer-gave-way-to-the-other-tests.md) |
 | 7fc25396 | crowded | 1,446 | Failed: a decoder's text had changed, a new test took the wrong node for a standby, and [a transaction ran out of memory](bugs/3006-a-transaction-merged-its-files-too-late.md) |
 | 8f6b6e53 | quiet | | Failed: the fuzzer's timeout again, on [too few cores](bugs/3004-the-fuzzer-gave-way-to-the-other-tests.md) |
+| f6801261 | quiet | | Failed: [truncations grew the nodes](bugs/3009-truncations-grew-the-nodes.md) |
 
 Three tests still judge elapsed time, and several count attempts on the real clock. Two tests of memory each failed once on the crowded machine, outside CI, and nobody has found out why:
 `changes_of_rights_behind_an_open_snapshot_take_no_memory` grew by 6.3 MiB where 5 are allowed, and `a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling` reached 121 MiB where 116 are.

@@ -271,7 +271,8 @@ async fn ten_thousand_queries(way: Joins) {
 
 #[tokio::test]
 async fn an_open_snapshot_does_not_make_nodes_remember_every_segment_since() {
-    let cluster = Cluster::start_with(3, SMALLEST).await;
+    // With history, each `TRUNCATE` would also leave a past state, which nodes are meant to remember.
+    let cluster = Cluster::start_with(3, &format!("{SMALLEST} --history 0")).await;
     let (client, reader) = (numbers(&cluster, 1000).await, cluster.connect(2).await);
     // A listing has each column's range.
     let columns = list(20, ", ", |at| format!("md5(i::text) AS c{at}"));

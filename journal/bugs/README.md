@@ -675,3 +675,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3144](3144-a-line-of-json-took-the-node.md) A line of JSON took a node's memory
 - [3145](3145-a-read-only-session-appended.md) A read-only session appended to an Iceberg table
 - [3008](3008-a-subscription-rounded-its-keys.md) A subscription rounded its keys
+- [3009](3009-truncations-grew-the-nodes.md) Truncations grew the nodes
