@@ -25,8 +25,9 @@ impl ClusterVersion {
     pub const V6: Self = Self(6);
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
+    pub const V9: Self = Self(9);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V8;
+    pub const NEWEST: Self = Self::V9;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
