@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
 use futures::StreamExt;
-use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query};
+use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query, temporary::is_temporary};
 use planner::Goal;
 use sql::Statement;
 
@@ -78,7 +78,7 @@ pub fn query_of(statement: Statement) -> Result<(Query, Goal)> {
     }
 }
 
-async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
+pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statement) -> Result<Outcome> {
     let mut change_all = |changes: Vec<Change>, tag| {
         run.view.snapshot.with_uncommitted(&changes)?;
         changes.into_iter().for_each(|change| transaction.change(change));
@@ -103,11 +103,11 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             Outcome::Done { rows, .. } => Outcome::Done { tag: "COPY", rows },
             other => other,
         }),
-        Statement::CreateTable { table, if_not_exists, query, on_commit } => {
+        Statement::CreateTable { table, if_not_exists, query, on_commit, replaced } => {
             let (snapshot, name) = (&run.view.snapshot, table.full_name());
             match if_not_exists && (snapshot.table(&name).is_some() || snapshot.view(&name).is_some()) {
                 true => Ok(Outcome::done("CREATE TABLE")),
-                false => tables::create(run, transaction, table, query, on_commit).await,
+                false => tables::create(run, transaction, table, query, on_commit, replaced).await,
             }
         }
         Statement::Annotate { tag, tables } => {
@@ -169,8 +169,14 @@ async fn perform(run: &mut Run, transaction: &mut Transaction, statement: Statem
             tables::truncate(run, transaction, tables, restarts).await.map(|()| Outcome::done("TRUNCATE TABLE"))
         }
         Statement::CreateView { view, or_replace } => {
-            let view = Box::pin(tables::identified(run, view)).await?;
-            change_all(vec![Change::CreateView { view, replace: or_replace }], "CREATE VIEW")
+            let mut view = Box::pin(tables::identified(run, view)).await?;
+            if is_temporary(&view.name.schema) {
+                Arc::make_mut(&mut view).name.schema = Box::pin(tables::temporary_schema(run, transaction)).await?;
+            }
+            let change = Change::CreateView { view, replace: or_replace };
+            run.view.snapshot.with_uncommitted(std::slice::from_ref(&change))?;
+            transaction.change(change);
+            Ok(Outcome::done("CREATE VIEW"))
         }
         Statement::RenameView { tag, old, new, readers } => {
             let follow = |reader| {

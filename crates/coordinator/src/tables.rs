@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{ClusterVersion, Error, Result, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary};
-use sql::{Alteration, OldRows, OnCommit};
+use model::{ClusterVersion, Error, Result, SqlState, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary};
+use sql::{Alteration, OldRows, OnCommit, Statement};
 
 use crate::{
     Outcome, Run, Transaction, dependents, keys, materialized,
@@ -15,8 +15,9 @@ pub async fn create(
     run: &mut Run,
     transaction: &mut Transaction,
     table: Table,
-    query: Option<Query>,
+    mut query: Option<Query>,
     on_commit: Option<OnCommit>,
+    replaced: Option<Box<Statement>>,
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
     // A detached partition keeps its id as its origin.
@@ -30,7 +31,15 @@ pub async fn create(
         table.schema = Box::pin(transaction.temporary.admit(&run.scope.node.catalog, id, on_commit)).await?;
     }
     transaction.counters.supply(&run.scope.node, &mut table).await?;
-    transaction.change(Change::CreateTable(table.clone().into()));
+    let (table, mut written) = (Arc::new(table), None);
+    if let Some(drop) = replaced {
+        // The query may read the old table, and so runs while that is still there.
+        if let Some(query) = query.take() {
+            written = Some(run.write(query, table.clone(), None).await?);
+        }
+        Box::pin(crate::statement::perform(run, transaction, *drop)).await?;
+    }
+    transaction.change(Change::CreateTable(table.clone()));
     // Fails if the name is taken, before any row is computed.
     run.view = transaction.peek(&run.scope.node).await?;
     let tag = match &table.properties {
@@ -38,9 +47,25 @@ pub async fn create(
         properties if properties.is_sequence => "CREATE SEQUENCE",
         _ => "CREATE TYPE",
     };
-    let (Some(query), table) = (query, Arc::new(table)) else { return Ok(Outcome::done(tag)) };
-    let written = run.write(query, table.clone(), None).await?;
+    if let Some(query) = query {
+        written = Some(run.write(query, table.clone(), None).await?);
+    }
+    let Some(written) = written else { return Ok(Outcome::done(tag)) };
     Ok(Outcome::Done { tag: "SELECT", rows: Some(transaction.add_rows(&run.scope.node, table, written)?) })
+}
+
+/// The name of the session's temporary schema, for a new view. The statement's snapshot then shows that schema.
+pub async fn temporary_schema(run: &mut Run, transaction: &mut Transaction) -> Result<String> {
+    if transaction.is_staged() {
+        return Err(Error::unsupported("a temporary view in a staged transaction"));
+    } else if run.view.snapshot.cluster_version() < ClusterVersion::V9 {
+        // Older voters would keep the view after its session has ended.
+        let message = "temporary views need cluster version 9, which not every node's build has";
+        return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message));
+    }
+    let name = transaction.temporary.admit(&run.scope.node.catalog, TableId::default(), None).await?;
+    run.view = transaction.peek(&run.scope.node).await?;
+    Ok(name)
 }
 
 /// Gives a new view or partition its id.

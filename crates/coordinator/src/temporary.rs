@@ -1,12 +1,12 @@
 //! A session's hold on its temporary tables.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
 };
 
 use catalog::{Catalog, Change, Intent, Snapshot};
-use model::{Error, Result, SqlState, TableId, Version, interrupt};
+use model::{Error, FullName, Result, SqlState, TableId, Version, dependencies::Reference, interrupt};
 use parking_lot::Mutex;
 use sql::OnCommit;
 
@@ -77,4 +77,15 @@ impl TemporarySchema {
         }
         due
     }
+}
+
+/// The views that read a table which the commit drops, directly or not.
+pub(crate) fn views_dropped_with(due: &[(TableId, OnCommit)], snapshot: &Snapshot) -> BTreeSet<FullName> {
+    let dropped = due.iter().filter(|it| matches!(it.1, OnCommit::Drop)).filter_map(|it| snapshot.table_by_id(it.0));
+    let (mut gone, mut names) = (BTreeSet::from_iter(dropped.map(|it| Reference::Id(it.origin))), BTreeSet::new());
+    while !gone.is_empty() {
+        let readers = snapshot.views_referring(gone).filter(|view| names.insert(view.name.clone()));
+        gone = readers.map(|view| view.reference()).collect();
+    }
+    names
 }

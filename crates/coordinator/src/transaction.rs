@@ -405,7 +405,12 @@ impl Transaction {
         if self.is_staged() {
             return Err(Error::unsupported("DISCARD in a staged transaction"));
         }
-        let tables = scope.guard(async { Ok(self.peek(&scope.node).await?.snapshot.temporary_tables()) }).await?;
+        let find = async {
+            let view = self.peek(&scope.node).await?;
+            Ok((view.snapshot.temporary_views(), view.snapshot.temporary_tables()))
+        };
+        let (views, tables) = scope.guard(find).await?;
+        views.into_iter().for_each(|name| self.change(Change::DropView(name)));
         tables.into_iter().for_each(|id| self.change(Change::DropTable(id)));
         Ok(())
     }
@@ -413,7 +418,10 @@ impl Transaction {
     /// A table whose rows are deleted at each commit never has committed rows, so it is enough to leave the new ones out.
     async fn apply_on_commit(&mut self, node: &Coordinator) -> Result<()> {
         let view = self.peek(node).await?;
-        for (id, action) in self.temporary.due_at_commit(view.pin.snapshot(), &view.snapshot) {
+        let due = self.temporary.due_at_commit(view.pin.snapshot(), &view.snapshot);
+        let readers = crate::temporary::views_dropped_with(&due, &view.snapshot);
+        readers.into_iter().for_each(|name| self.change(Change::DropView(name)));
+        for (id, action) in due {
             match action {
                 OnCommit::Drop => self.change(Change::DropTable(id)),
                 OnCommit::DeleteRows => self.writes.retain(|(table, _)| table.id != id),

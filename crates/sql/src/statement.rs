@@ -41,6 +41,8 @@ pub enum Statement {
         if_not_exists: bool,
         query: Option<Query>,
         on_commit: Option<OnCommit>,
+        /// The DROP of the table whose name it takes. The query may read that table.
+        replaced: Option<Box<Statement>>,
     },
     /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
     AlterTable(Option<Box<Alteration>>),

@@ -8,7 +8,7 @@ use catalog_state::state::{
 };
 use itertools::Either;
 use model::{
-    ClusterVersion, Table, TableId, View, ViewSource,
+    ClusterVersion, FullName, Table, TableId, View, ViewSource,
     dependencies::{Mention, Reference},
     interrupt,
 };
@@ -40,13 +40,17 @@ impl Snapshot {
         self.read(|objects| objects.view_read_by(source)).filter(|view| self.shows(&view.name))
     }
 
-    /// The views that have one of the references, in the order of their names.
+    /// The views that have one of the references, in the order of their names. Other sessions' temporary ones are among them.
     pub fn views_referring(&self, references: BTreeSet<Reference>) -> impl Iterator<Item = Arc<View>> {
         let views = match self.cluster_version() >= ClusterVersion::V7 {
             _ if references.is_empty() => None,
             true => {
                 let names = self.read(|objects| objects.referring(&references));
-                Some(Either::Left(names.into_iter().filter_map(|name| self.view(&name))))
+                let find = |name: FullName| match self.is_of_another_session(&name.schema) {
+                    true => self.read(|objects| objects.view(&name)).filter(|view| view.parent().is_none()),
+                    false => self.view(&name),
+                };
+                Some(Either::Left(names.into_iter().filter_map(find)))
             }
             false => Some(Either::Right(self.views())),
         };

@@ -173,6 +173,10 @@ impl Snapshot {
         self.temporary_schema().map(|schema| self.read(|objects| objects.tables_in(schema))).unwrap_or_default()
     }
 
+    pub fn temporary_views(&self) -> Vec<FullName> {
+        self.temporary_schema().map(|schema| self.read(|objects| objects.views_in(schema))).unwrap_or_default()
+    }
+
     /// The version that made the object, whatever the transaction has done to it.
     fn made(&self, key: &ObjectKey) -> Option<Version> {
         let (_, made, object) = self.read_rows(|rows| objects::entry(rows, key, self.version))?;

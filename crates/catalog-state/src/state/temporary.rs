@@ -4,7 +4,7 @@
 
 use std::io;
 
-use model::{FullName, TableId};
+use model::{ClusterVersion, FullName, TableId};
 
 use super::{
     Fault, State,
@@ -36,6 +36,18 @@ impl<R: ReadRows> Objects<'_, R> {
         }
         Ok(tables)
     }
+
+    pub fn views_in(&self, schema: &str) -> io::Result<Vec<FullName>> {
+        let mut last = FullName::new(schema, "");
+        let mut views = Vec::from_iter(self.view(&last)?.map(|_| last.clone()));
+        while let Some((ObjectKey::View(name), _)) = self.next(Kind::View, Some(&ObjectKey::View(last)))?
+            && name.schema == schema
+        {
+            views.push(name.clone());
+            last = name;
+        }
+        Ok(views)
+    }
 }
 
 impl State {
@@ -53,6 +65,13 @@ impl State {
         let mut draft = Commit::new(&self.records, self.limits, owner).draft;
         draft.objects.remove(ObjectKey::Schema(schema.clone()));
         self.publish_drops(rows, draft)?;
+        if self.cluster_version() >= ClusterVersion::V9 {
+            for views in unchanged.over(rows, NEWEST).views_in(&schema)?.chunks(DROPPED_AT_ONCE) {
+                let mut draft = Commit::new(&self.records, self.limits, owner).draft;
+                views.iter().for_each(|name| draft.objects.remove(ObjectKey::View(name.clone())));
+                self.publish_drops(rows, draft)?;
+            }
+        }
         for tables in unchanged.over(rows, NEWEST).tables_in(&schema)?.chunks(DROPPED_AT_ONCE) {
             let mut commit = Commit::new(&self.records, self.limits, owner);
             Fault::sort(tables.iter().try_for_each(|&id| commit.drop_table(rows, id)))?.map_err(io::Error::other)?;

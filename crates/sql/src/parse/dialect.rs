@@ -122,6 +122,11 @@ impl Dialect for Postgres {
         }
     }
 
+    /// The word is ASOF: see `new_words`. Right after a table, only the binder can tell whether it is an alias.
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        *keyword == Keyword::GLOBAL || BASE.is_table_alias(keyword, parser)
+    }
+
     /// Saying no lets `a JOIN b JOIN c ON x ON y` nest, but would also nest the joins that follow a NATURAL one.
     fn supports_left_associative_joins_without_parens(&self) -> bool {
         // It is asked at each join, which recurses without any other call to us.
@@ -245,6 +250,8 @@ impl Dialect for Postgres {
         supports_interval_options,
         supports_nested_comments,
         supports_notnull_operator,
+        supports_select_wildcard_exclude,
+        supports_select_wildcard_replace,
         supports_string_escape_constant,
         supports_unicode_string_literal
     );

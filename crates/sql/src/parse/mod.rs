@@ -20,12 +20,14 @@ mod materialized;
 mod merge;
 mod modify;
 mod names;
+mod new_words;
 mod offsets;
 mod partitions;
 mod policies;
 mod prepared;
 mod reader;
 mod resource_groups;
+mod select_into;
 mod sequences;
 mod session;
 mod signals;
@@ -66,7 +68,7 @@ pub use signals::Signal;
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
 pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
-pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
+pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Existing, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
@@ -331,7 +333,7 @@ pub enum Syntax {
     CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
     Declare { query: Box<Syntax>, cursor: Declaration },
     Signal { query: Box<Syntax>, calls: Vec<(usize, Signal)> },
-    CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
+    CreateTable { name: Name, existing: Existing, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
     CreateMaterialized(Box<MaterializedDefinition>),
     Refresh { name: Name, with_data: bool },

@@ -91,7 +91,9 @@ pub struct ViewText<'a> {
 pub fn view_text(text: &str) -> Option<ViewText<'_>> {
     let mut tokens = outer_tokens(text).take_while(|(_, token)| *token != ";").peekable();
     let mut eat = |word: &str| tokens.next_if(|(_, token)| token.eq_ignore_ascii_case(word)).is_some();
-    if !(eat("create") && eat("or") == eat("replace") && eat("prebuilt") <= eat("materialized") && eat("view")) {
+    let creates = eat("create") && eat("or") == eat("replace");
+    let is_temporary = creates && ["local", "global", "temp", "temporary"].map(&mut eat).contains(&true);
+    if !(creates && (is_temporary || eat("prebuilt") <= eat("materialized")) && eat("view")) {
         return None;
     }
     let (mut is_name, mut head_end, mut listed) = (true, None, None);

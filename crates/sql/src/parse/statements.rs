@@ -20,7 +20,7 @@ const OTHER_STATEMENTS: &[&str] = &[
 ];
 
 /// In PostgreSQL these all mean the same.
-const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
+pub const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
 
 const BOOKMARK: &[&str] =
     &["create or replace bookmark", "drop bookmark if exists", "create bookmark", "drop bookmark"];
@@ -29,7 +29,6 @@ const BOOKMARK: &[&str] =
 fn refusal(statement: String) -> Error {
     let error = Error::unsupported(&statement);
     error.with_hint(match statement.as_str() {
-        "CREATE TEMPORARY VIEW" => "Use WITH, or a temporary table.",
         "CREATE DATABASE" => "A cluster has one database. Use CREATE SCHEMA.",
         "VACUUM" => "The space of deleted rows is reclaimed in the background.",
         _ => return Error::unsupported(statement),
@@ -54,7 +53,7 @@ impl Reader<'_> {
         if let Some(command) = self.attempt(Self::set_config)? {
             Ok(Syntax::Session(command))
         } else if self.at_query() {
-            self.query_or_write()
+            self.query_or_write().and_then(super::select_into::as_create_table)
         } else if self.at_any(WRITES) {
             self.write(None)
         } else if let Some(command) = self.group_command()? {
@@ -186,15 +185,15 @@ impl Reader<'_> {
 
     fn create(&mut self) -> Result<Syntax> {
         let or_replace = self.eat("or replace");
-        if self.eat_any(&["view", "materialized view"]).is_some() {
+        if self.eat_any(&["view", "materialized view", "temp view", "temporary view"]).is_some() {
             // One that is well formed has been read in its parts.
             self.view_name().and_then(|_| Err(self.unexpected()))
-        } else if !or_replace && self.eat_any(&["table", "unlogged table"]).is_some() {
+        } else if self.eat_any(&["table", "unlogged table"]).is_some() {
             // UNLOGGED allows a crash to lose the rows, and does not promise that it will.
-            self.create_table(false)
+            self.create_table(false, or_replace)
         } else if self.eat_any(TEMPORARY).is_some() {
-            match !or_replace && self.eat("table") {
-                true => self.create_table(true),
+            match self.eat("table") {
+                true => self.create_table(true, or_replace),
                 false => Err(refusal(format!("CREATE TEMPORARY {}", self.word()?.to_uppercase()))),
             }
         } else if !or_replace && let Some(kind) = self.eat_any(&["index", "unique index"]) {
@@ -212,8 +211,6 @@ impl Reader<'_> {
                 RoleName::Public => Ok(Syntax::CreateSchema { name: model::PUBLIC.into(), if_not_exists, owner }),
                 RoleName::Current | RoleName::Session => Err(Error::unsupported("a schema with no name of its own")),
             }
-        } else if self.at_any(&["table"]) {
-            Err(self.unexpected())
         } else if let Some(kind) = self.eat_any(&["materialized view"]) {
             Err(refusal(format!("CREATE {}", kind.to_uppercase())))
         } else {

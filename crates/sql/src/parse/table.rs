@@ -50,6 +50,14 @@ pub struct Lifetime {
     pub on_commit: Option<OnCommit>,
 }
 
+/// What CREATE TABLE does if a table has its name.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Existing {
+    Fail,
+    Keep,
+    Replace,
+}
+
 /// What LIKE copies beside the columns' names, types and NOT NULL.
 #[derive(Debug, Default)]
 pub struct Including {
@@ -76,10 +84,15 @@ const SERIAL_TYPES: [(&[&str], Type); 3] = [
 
 impl Reader<'_> {
     /// After CREATE TABLE.
-    pub fn create_table(&mut self, is_temporary: bool) -> Result<Syntax> {
+    pub fn create_table(&mut self, is_temporary: bool, or_replace: bool) -> Result<Syntax> {
         let mut lifetime = Lifetime { is_temporary, ..Lifetime::default() };
-        let if_not_exists = self.eat("if not exists");
+        let if_not_exists = !or_replace && self.eat("if not exists");
         let name = self.name()?;
+        let existing = match or_replace {
+            true => self.refuse(&["clone"], "CREATE OR REPLACE TABLE").map(|()| Existing::Replace)?,
+            false if if_not_exists => Existing::Keep,
+            false => Existing::Fail,
+        };
         if self.eat("clone") {
             return self.clone_of(name, if_not_exists, lifetime);
         }
@@ -101,7 +114,7 @@ impl Reader<'_> {
         self.table_clauses(&mut lifetime)?;
         let mut layout = self.layout()?;
         layout.partition_by = if partition_by.is_some() { partition_by } else { self.partition_key()? };
-        Ok(Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime })
+        Ok(Syntax::CreateTable { name, existing, contents, layout, lifetime })
     }
 
     pub fn layout(&mut self) -> Result<Layout> {

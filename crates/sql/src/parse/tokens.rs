@@ -111,6 +111,10 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(Error::unsupported("SEARCH or CYCLE in a recursive query"));
         } else if is("by") && before(&["distinct"]) {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
+        } else if let Some(keyword) = super::new_words::keyword(&tokens, &token.token, raw.as_slice())
+            && let Token::Word(word) = &mut token.token
+        {
+            word.keyword = keyword;
         } else if let Token::Word(word) = &mut token.token
             && ORDINARY_WORDS.contains(&word.keyword)
         {
@@ -210,7 +214,7 @@ pub fn is_any(token: &Token, words: &[&str]) -> bool {
 
 /// As opposed to what may follow the keys of a GROUP BY.
 fn starts_key(rest: &[TokenWithSpan]) -> bool {
-    rest.first().is_some_and(|next| !follows_from(&next.token))
+    rest.first().is_some_and(|next| !follows_from(&next.token)) && !super::new_words::ends_group_by(rest)
 }
 
 /// Whether it ends a SELECT, or starts one of the clauses after its FROM.

@@ -8,12 +8,14 @@ use super::{
     MaterializedDefinition, Syntax,
     reader::{Name, Reader, read_all},
     split::{ViewText, items},
+    statements::TEMPORARY,
 };
 
 #[derive(Clone, Debug)]
 pub struct ViewDefinition {
     pub name: Name,
     pub or_replace: bool,
+    pub is_temporary: bool,
     pub columns: Vec<String>,
     pub sources: Vec<ListedSource>,
     pub written: Option<ViewClock>,
@@ -31,9 +33,11 @@ pub struct ListedSource {
 }
 
 pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<Syntax> {
+    let mut is_temporary = false;
     let (or_replace, materialized, if_not_exists, (name, columns)) = read_all(head, |reader| {
         reader.expect("create")?;
         let or_replace = reader.eat("or replace");
+        is_temporary = reader.eat_any(TEMPORARY).is_some();
         let materialized = (!or_replace).then(|| reader.eat_any(&["materialized", "prebuilt materialized"])).flatten();
         reader.expect("view")?;
         if materialized.is_none() {
@@ -53,7 +57,7 @@ pub fn read(ViewText { head, sources, clauses, query }: ViewText) -> Result<Synt
         if !reader.at_end() {
             text.truncate(text[..text.len() - reader.rest().len()].trim_ascii_end().len());
         }
-        let view = ViewDefinition { name, or_replace, columns, sources, written, query, text };
+        let view = ViewDefinition { name, or_replace, is_temporary, columns, sources, written, query, text };
         let Some(kind) = materialized else { return Ok(Syntax::CreateView(view)) };
         let (with_data, layout) = (reader.with_data(), (kind == "materialized").then(|| reader.layout()).transpose()?);
         Ok(Syntax::CreateMaterialized(Box::new(MaterializedDefinition { view, if_not_exists, with_data, layout })))

@@ -113,7 +113,8 @@ fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {
         interrupt::poll();
         (view.name.clone(), view.reference(), view.references())
     };
-    let (mut ordered, mut waiting): (Vec<_>, Vec<_>) = (Vec::new(), snapshot.views().map(with_views_read).collect());
+    let permanent = snapshot.views().filter(|view| !is_temporary(&view.name.schema));
+    let (mut ordered, mut waiting): (Vec<_>, Vec<_>) = (Vec::new(), permanent.map(with_views_read).collect());
     while !waiting.is_empty() {
         let unmade: BTreeSet<_> = waiting.iter().map(|(_, own, _)| own.clone()).collect();
         let before = ordered.len();

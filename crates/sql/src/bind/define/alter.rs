@@ -142,10 +142,11 @@ impl DefinitionBinder<'_, '_> {
             [Action::SetSchema(schema)] if *schema == old.name.schema => {
                 return Ok(Statement::Steps { tag, steps: Vec::new() });
             }
-            [Action::SetSchema(schema)] => self
-                .resolver()
-                .check_permanent_schema(schema, "a view in")
-                .map(|()| FullName::new(schema, &old.name.name))?,
+            [Action::SetSchema(schema)] => {
+                self.resolver().check_permanent_schema(&old.name.schema, "moving a view out of")?;
+                self.resolver().check_permanent_schema(schema, "moving a view into")?;
+                FullName::new(schema, &old.name.name)
+            }
             _ if old.properties.partition_bound.is_some() => return Err(only_of_parent(&old.name.name)),
             _ => return Err(Error::unsupported(format!("changing more than the name of the view \"{}\"", old.name))),
         };

@@ -141,9 +141,11 @@ impl DefinitionBinder<'_, '_> {
             };
             let takes_a_type = matches!(lost.first(), Some(Needed::Type(_)));
             let others = self.views_to_test(removal, takes_a_type, sought).filter(|view| !gone.contains(&view.name));
-            let more = others.filter(depends).map(|view| view.name.clone()).collect_vec();
+            // Another session's temporary view cannot be found again by its name.
+            let found = |view: Arc<View>| (view.name.clone(), self.read_as(&view.name).unwrap_or_else(|| view.reference()));
+            let (more, references): (Vec<_>, _) = others.filter(depends).map(found).unzip();
             more.iter().try_for_each(|name| removal.allow(name))?;
-            read = more.iter().filter_map(|name| self.read_as(name)).collect();
+            read = references;
             sought = read.clone();
             gone.extend(more.iter().cloned());
             removal.note_names(more.iter().cloned());

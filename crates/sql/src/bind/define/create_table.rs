@@ -45,7 +45,7 @@ impl DefinitionBinder<'_, '_> {
         check_columns(&table)?;
         self.record_needs(&mut table);
         let query = query.map(|query| self.writer().finish_new_rows(&table, query)).transpose()?;
-        Ok(Statement::CreateTable { table, if_not_exists, query, on_commit })
+        Ok(Statement::CreateTable { table, if_not_exists, query, on_commit, replaced: None })
     }
 
     fn table_contents(&mut self, table: &mut Table, contents: &Contents) -> Result<Option<Rows>> {

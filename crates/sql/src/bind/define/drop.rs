@@ -39,6 +39,25 @@ impl DefinitionBinder<'_, '_> {
         self.dropping((tag, what), tables, views, Vec::new(), cascade)
     }
 
+    /// Makes a CREATE TABLE drop the table that has its name, as a DROP TABLE without CASCADE would.
+    pub fn in_place_of_namesake(&self, mut create: Statement) -> Result<Statement> {
+        let Statement::CreateTable { table, replaced, .. } = &mut create else { return Ok(create) };
+        let name = Name { database: None, schema: Some(table.schema.clone()), name: table.name.clone() };
+        let Some(old) = self.resolver().find(&table.full_name()) else { return Ok(create) };
+        old.check_kind(&name, RelationKind::Table)?;
+        let Named::Table(old) = old else { return Err(Error::unsupported("CREATE OR REPLACE of a partition")) };
+        let goes = |origin| origin == old.origin || old.properties.owned_sequences.contains_key(&origin);
+        let needs_old = table.needs().any(|needed| goes(needed.origin()));
+        super::refuse(&[(needs_old, "a definition that needs the table which it replaces")])?;
+        let what = ("", format!("table {}", old.full_name()));
+        let mut drop = self
+            .dropping(what, vec![old], Vec::new(), Vec::new(), false)
+            .map_err(|error| error.with_hint("Drop those first, or TRUNCATE the table and INSERT in one transaction."))?;
+        self.needs_of(&mut drop)?;
+        *replaced = Some(Box::new(drop));
+        Ok(create)
+    }
+
     /// For an ATTACH or a DETACH, which puts another relation of that name in its place.
     pub fn replacing(&self, tables: Vec<Arc<Table>>, views: Vec<FullName>, cascade: bool) -> Result<Statement> {
         let mut removal = Removal { keeps_names: true, ..Removal::of(String::new(), cascade, &tables, views) };

@@ -26,7 +26,7 @@ impl DefinitionBinder<'_, '_> {
                 let mut table = Table::new(Default::default(), name, vec![column], Distribution::Hashed(vec![0]));
                 let own = table.properties.labels.insert(Labels::default());
                 labels.iter().enumerate().try_for_each(|(at, label)| add_label(own, at, label))?;
-                Ok(Statement::CreateTable { table, if_not_exists: false, query: None, on_commit: None })
+                Ok(Statement::CreateTable { table, if_not_exists: false, query: None, on_commit: None, replaced: None })
             }
             TypeCommand::AddLabel { name, if_not_exists, label, place } => {
                 let old = self.resolver().enum_named(name)?;

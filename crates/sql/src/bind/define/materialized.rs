@@ -19,6 +19,7 @@ impl DefinitionBinder<'_, '_> {
         let Statement::CreateView { mut view, .. } = self.create_view(written)? else {
             unreachable!("it makes a view")
         };
+        self.resolver().check_permanent_schema(&view.name.schema, "a materialized view in")?;
         Arc::make_mut(&mut view).properties.materialized = Some(Materialized::Query);
         let Some(layout) = layout else { return self.adopt_table(view, *with_data) };
         let contents =

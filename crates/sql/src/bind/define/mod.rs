@@ -37,7 +37,7 @@ pub use policies::check_columns_kept;
 use super::{fail, query::QueryBinder, refuse, resolve::Resolver, write::WriteBinder};
 use crate::{
     Schema, Statement,
-    parse::{Name, RelationKind, Syntax},
+    parse::{Existing, Name, RelationKind, Syntax},
 };
 
 pub struct DefinitionBinder<'b, 'a> {
@@ -54,9 +54,10 @@ impl<'b, 'a> DefinitionBinder<'b, 'a> {
 
     pub fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {
         match syntax {
-            Syntax::CreateTable { name, if_not_exists, contents, layout, lifetime } => {
+            Syntax::CreateTable { name, existing, contents, layout, lifetime } => {
                 let name = self.resolver().new_table_name(name, *lifetime)?;
-                self.create_table(name, *if_not_exists, contents, layout, lifetime.on_commit)
+                let create = self.create_table(name, *existing == Existing::Keep, contents, layout, lifetime.on_commit)?;
+                if *existing == Existing::Replace { self.in_place_of_namesake(create) } else { Ok(create) }
             }
             Syntax::CreateView(definition) => self.create_view(definition),
             Syntax::CreateMaterialized(definition) => self.create_materialized(definition),

@@ -91,7 +91,7 @@ impl DefinitionBinder<'_, '_> {
             };
         }
         self.set_sequence(&mut table, 0, options.new_sequence(Generated::Serial))?;
-        Ok(Statement::CreateTable { table, if_not_exists, query: None, on_commit: None })
+        Ok(Statement::CreateTable { table, if_not_exists, query: None, on_commit: None, replaced: None })
     }
 
     fn drop_sequences(&self, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {

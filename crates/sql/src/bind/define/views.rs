@@ -13,7 +13,7 @@ use crate::{
         query::{Field, declared_type, literal_clock, rename_outputs},
         resolve::{Named, check_unique},
     },
-    parse::{ViewDefinition, parse, quote_name},
+    parse::{Lifetime, ViewDefinition, parse, quote_name},
 };
 
 impl DefinitionBinder<'_, '_> {
@@ -31,8 +31,8 @@ impl DefinitionBinder<'_, '_> {
 
     fn define_view(&self, definition: &ViewDefinition, is_outlining: bool) -> Result<Statement> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
-        let (name, or_replace) = (self.resolver().new_name(&definition.name)?, definition.or_replace);
-        self.resolver().check_permanent_schema(&name.schema, "a view in")?;
+        let lifetime = Lifetime { is_temporary: definition.is_temporary, ..Lifetime::default() };
+        let (name, or_replace) = (self.resolver().new_table_name(&definition.name, lifetime)?, definition.or_replace);
         if or_replace && self.schema.view(&name).is_some_and(|old| old.properties.partition_bound.is_some()) {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a view", name.name));
         }

@@ -130,7 +130,11 @@ impl QueryBinder<'_> {
     }
 
     fn mention(&mut self, name: &[ast::Ident]) -> Result<Expr> {
-        let column = self.column(&name.iter().map(identifier).collect::<Vec<_>>())?;
+        let parts = name.iter().map(identifier).collect::<Vec<_>>();
+        let column = match self.column(&parts) {
+            Ok(column) => column,
+            Err(error) => return self.in_place_of_column(&parts, error),
+        };
         self.mentions.push(column);
         self.note_named(column);
         Ok(column.into())

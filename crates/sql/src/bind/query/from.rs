@@ -106,6 +106,7 @@ impl QueryBinder<'_> {
                 }
                 Ok(joined)
             }
+            ast::TableFactor::Pivot { .. } => self.pivot(factor, to_left),
             other => Err(Error::unsupported(format!("{other} in FROM"))),
         }
     }
@@ -240,7 +241,7 @@ impl QueryBinder<'_> {
         }
     }
 
-    fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+    pub fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
         let order = rows.order.clone().inherited();
         let (plan, fields) = self.fields(rows)?;
         let label = alias.as_ref().map_or_else(|| name.into(), |alias| identifier(&alias.name));

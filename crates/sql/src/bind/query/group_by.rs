@@ -34,6 +34,10 @@ pub struct GroupBy {
 }
 
 impl GroupBy {
+    pub fn of(keys: Vec<Expr>) -> Self {
+        Self { sets: vec![(0..keys.len()).collect()], keys }
+    }
+
     /// Those that some grouping set leaves out.
     pub fn optional_keys(&self) -> impl Iterator<Item = &Expr> {
         let counts = self.sets.iter().flat_map(|set| set.iter().unique()).counts();
@@ -103,6 +107,19 @@ impl QueryBinder<'_> {
         let is_merged = sets.len() > 1 && keys.iter().any(|(_, spellings)| spellings.len() > 1);
         super::refuse(&[(is_merged, "grouping sets that spell one key in two ways")])?;
         Ok(GroupBy { keys: keys.into_iter().map(|(key, _)| key).collect(), sets })
+    }
+
+    /// What GROUP BY ALL stands for: the position of each output that reads the input, but no aggregate or window function.
+    pub fn keys_of_all(&self, outputs: &[(String, Expr)]) -> Vec<ast::Expr> {
+        let block = self.blocks.last().expect("a SELECT has a block");
+        let (aggregates, windows) = (block.aggregates.iter().map(|it| it.output), block.windows.iter().map(|it| it.output));
+        let computed: Columns = aggregates.chain(windows).chain(block.groupings.iter().map(|it| it.0)).collect();
+        let is_key = |(_, output): &(String, Expr)| {
+            let read = self.reads(output);
+            read.iter().any(|&it| block.scope.has(it)) && !read.iter().any(|it| computed.contains(it))
+        };
+        let position = |at: usize| ast::Expr::value(ast::Value::Number((at + 1).to_string(), false));
+        outputs.iter().positions(is_key).map(position).collect()
     }
 
     /// A table's primary key determines its other columns. So where it is among the keys, those that are `read` may be too.

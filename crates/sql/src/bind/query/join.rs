@@ -33,21 +33,23 @@ type Common = (String, [Expr; 2]);
 
 impl QueryBinder<'_> {
     pub fn joins(&mut self, item: &ast::TableWithJoins, to_left: &Scope) -> Result<Relation> {
-        use ast::JoinOperator::*;
-        let mut left = self.table_factor(&item.relation, to_left)?;
-        for join in &item.joins {
-            let (kind, constraint) = match (&join.join_operator, join.global) {
-                (CrossJoin(JoinConstraint::None), false) => (Kind::Inner, None),
-                (Join(constraint) | Inner(constraint), false) => (Kind::Inner, Some(constraint)),
-                (Left(constraint) | LeftOuter(constraint), false) => (Kind::Left, Some(constraint)),
-                (Right(constraint) | RightOuter(constraint), false) => (Kind::Right, Some(constraint)),
-                (FullOuter(constraint), false) => (Kind::Full, Some(constraint)),
-                _ => return Err(Error::unsupported(join)),
-            };
+        // A table that no ON follows may have taken the ASOF of the next join for its alias.
+        let before = |binder: &Self, factor, next: Option<&ast::Join>, others: &Scope| {
+            next.map_or(Ok(None), |next| binder.before_asof(factor, next, others))
+        };
+        let mut bare = before(self, &item.relation, item.joins.first(), to_left)?;
+        let mut left = self.table_factor(bare.as_ref().unwrap_or(&item.relation), to_left)?;
+        for (at, join) in item.joins.iter().enumerate() {
+            let (kind, constraint) = kind_of(join).ok_or_else(|| Error::unsupported(join))?;
+            // See `new_words`.
+            let is_asof = join.global || bare.is_some();
+            super::refuse(&[(is_asof && matches!(kind, Kind::Right | Kind::Full), "ASOF with a RIGHT or FULL JOIN")])?;
             let mut visible = to_left.clone();
             visible.append(left.scope.clone())?;
-            let right = self.table_factor(&join.relation, &visible)?;
-            left = self.join(kind, left, right, constraint)?;
+            let next = item.joins.get(at + 1).filter(|_| matches!(constraint, None | Some(JoinConstraint::Natural)));
+            bare = before(self, &join.relation, next, &visible)?;
+            let right = self.table_factor(bare.as_ref().unwrap_or(&join.relation), &visible)?;
+            left = self.join(kind, is_asof, left, right, constraint)?;
         }
         Ok(left)
     }
@@ -55,8 +57,9 @@ impl QueryBinder<'_> {
     fn join(
         &mut self,
         kind: Kind,
+        is_asof: bool,
         left: Relation,
-        right: Relation,
+        mut right: Relation,
         constraint: Option<&JoinConstraint>,
     ) -> Result<Relation> {
         let mut scope = left.scope.clone();
@@ -81,6 +84,13 @@ impl QueryBinder<'_> {
             }
         }
         let common = self.using(&names, [&left.scope, &right.scope], &mut on)?;
+        if is_asof {
+            // The last column of a USING is the time.
+            if let (Some((_, [ours, theirs])), Some(last)) = (common.last(), on.last_mut()) {
+                *last = self.call(">=", vec![ours.clone(), theirs.clone()])?;
+            }
+            self.keep_nearest(&left.plan, &mut right, &mut on)?;
+        }
         // As in PostgreSQL, a side that needs no cast is preferred. It shows where equal values print differently.
         let shows_right = |(_, [ours, theirs]): &Common| match ours.ty() {
             Type::LongNumeric => !self.is_plain_numeric(ours) && self.is_plain_numeric(theirs),
@@ -96,7 +106,7 @@ impl QueryBinder<'_> {
         }
         let mut plan = self.join_plans(kind, left.plan, right.plan, Expr::all(on))?;
         let merged = common.iter().zip(shows_right).map(|((_, [left, right]), shows_right)| match kind {
-            Kind::Inner if shows_right => right.clone(),
+            Kind::Inner if shows_right && !is_asof => right.clone(),
             Kind::Inner | Kind::Left => left.clone(),
             Kind::Right => right.clone(),
             Kind::Full => tree::or_else(left.clone(), right.clone()),
@@ -218,4 +228,17 @@ impl QueryBinder<'_> {
         }
         self.builder.lateral(JoinKind::Left, left, right, Expr::all(on))
     }
+}
+
+/// None for the joins of other dialects.
+pub fn kind_of(join: &ast::Join) -> Option<(Kind, Option<&JoinConstraint>)> {
+    use ast::JoinOperator::*;
+    Some(match &join.join_operator {
+        CrossJoin(JoinConstraint::None) => (Kind::Inner, None),
+        Join(constraint) | Inner(constraint) => (Kind::Inner, Some(constraint)),
+        Left(constraint) | LeftOuter(constraint) => (Kind::Left, Some(constraint)),
+        Right(constraint) | RightOuter(constraint) => (Kind::Right, Some(constraint)),
+        FullOuter(constraint) => (Kind::Full, Some(constraint)),
+        _ => return None,
+    })
 }

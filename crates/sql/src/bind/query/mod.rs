@@ -1,7 +1,9 @@
 //! Queries and expressions. It knows nothing of the statements that write or define.
 
 mod aggregate;
+mod aliases;
 mod arrays;
+mod asof_join;
 mod cells;
 mod changes;
 mod clauses;
@@ -31,6 +33,7 @@ mod output;
 mod parameters;
 mod past;
 mod pg_catalog;
+mod pivot;
 mod policies;
 mod reads;
 mod recursion;
@@ -42,6 +45,7 @@ mod select;
 mod series;
 mod set_functions;
 mod set_operation;
+mod star;
 mod steps;
 mod stored_types;
 mod types;

@@ -21,6 +21,8 @@ pub struct Respellings {
     /// This leaves a whole row its present columns, but must write out each `*`.
     pub by_aliases: Vec<Respelling>,
     pub has_whole_row: bool,
+    /// The text takes all other columns of a table where they cannot be written out, and so must not be shown new ones.
+    pub implies_columns: bool,
 }
 
 impl QueryBinder<'_> {
@@ -30,6 +32,10 @@ impl QueryBinder<'_> {
 
     pub fn note_whole_row(&mut self) {
         self.own_respellings().into_iter().for_each(|it| it.has_whole_row = true);
+    }
+
+    pub fn note_implied_columns(&mut self) {
+        self.own_respellings().into_iter().for_each(|it| it.implies_columns = true);
     }
 
     /// For each table or view that FROM names.

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use model::{Column, Error, Expr, Result, SqlState};
 use sqlparser::ast;
 
-use super::{QueryBinder, aggregate::Part, fail, origins::Origins, series::Sets, window::WindowPart};
+use super::{QueryBinder, aggregate::Part, aliases::Alias, fail, origins::Origins, series::Sets, window::WindowPart};
 
 /// One level of a query: the names of its FROM, and what its expressions have asked of it so far.
 pub struct Block {
@@ -23,6 +23,8 @@ pub struct Block {
     /// The keys of its windows. Each is evaluated once, however many calls are ordered or partitioned by it.
     pub window_keys: Vec<(ast::Expr, Expr)>,
     pub sets: Sets,
+    /// Present only while the select list and QUALIFY are bound.
+    pub aliases: Vec<Alias>,
     /// Present only under grouping sets, and filled only in a statement that has parameters.
     pub origins: Option<Origins>,
 }
@@ -145,6 +147,7 @@ impl QueryBinder<'_> {
             subqueries: Vec::new(),
             window_keys: Vec::new(),
             sets: Sets::default(),
+            aliases: Vec::new(),
             origins: None,
         });
     }

@@ -1,12 +1,13 @@
 //! One SELECT. All its expressions are bound first, over the FROM, since any of them may add an aggregate. Then its
-//! operators are stacked in SQL's order: WHERE, GROUP BY, HAVING, windows, the select list, DISTINCT.
+//! operators are stacked in SQL's order: WHERE, GROUP BY, HAVING, windows, QUALIFY, the select list, DISTINCT.
 
 use itertools::Itertools;
-use model::{Error, Expr, Result, SqlState, Type, logical::Logical};
+use model::{Expr, Result, SqlState, Type, logical::Logical};
 use sqlparser::ast;
 
 use super::{
     QueryBinder, Rows,
+    aliases::Alias,
     clauses::{Order, sort_keys},
     expr::{signed_number, unnested},
     fail,
@@ -14,7 +15,7 @@ use super::{
     group_by::has_sets,
     refuse,
     row_order::RowOrder,
-    scope::{Clause, Field},
+    scope::Clause,
 };
 use crate::{
     limits::MAX_COLUMNS,
@@ -47,13 +48,15 @@ impl QueryBinder<'_> {
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],
     ) -> Result<Rows> {
-        let ast::GroupByExpr::Expressions(group_by, _) = &select.group_by else {
-            return Err(Error::unsupported("GROUP BY ALL"));
-        };
-        self.block().origins = has_sets(group_by).then(Default::default);
+        let written = if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by { Some(&keys[..]) } else { None };
+        self.block().origins = written.is_some_and(has_sets).then(Default::default);
         // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
         self.name_windows(&select.named_window)?;
         let (mut outputs, scales) = self.select_list(&select.projection)?;
+        let mut qualify = select.qualify.as_ref().map(|condition| self.qualify(condition)).transpose()?;
+        self.end_aliases(&mut outputs)?;
+        let implied = if written.is_none() { self.keys_of_all(&outputs) } else { Vec::new() };
+        let group_by = written.unwrap_or(&implied);
         if let Some(condition) = &select.selection {
             let subqueries = std::mem::take(&mut self.block().subqueries);
             let condition = self.in_clause(Clause::Plain("WHERE"), |binder| {
@@ -98,7 +101,7 @@ impl QueryBinder<'_> {
                 (outputs.iter().map(|(_, expr)| expr), windows.iter().flat_map(|it| it.keys()));
             let compared = distinct_on.iter().chain(of_windows.clone());
             let sorted = compared.clone().chain(order.iter().map(|key| &key.expr)).collect_vec();
-            let others = having.iter().chain(windows.iter().flat_map(|it| it.args())).collect_vec();
+            let others = having.iter().chain(&qualify).chain(windows.iter().flat_map(|it| it.args())).collect_vec();
             self.check_subquery_keys(
                 &keys,
                 &selected.clone().collect_vec(),
@@ -109,7 +112,7 @@ impl QueryBinder<'_> {
             self.check_folded_keys(&keys, &selected.clone().chain(sorted).chain(others).collect_vec())?;
             let compared = compared.chain(selected.clone().filter(|_| distinct)).collect_vec();
             let computed = selected.chain(&having).chain(of_windows).chain(windows.iter().flat_map(|it| it.args()));
-            let computed = computed.collect_vec();
+            let computed = computed.chain(&qualify).collect_vec();
             self.check_constant_keys(select, &keys, &order, &compared, &computed)?;
             self.add_determined_keys(
                 &mut keys,
@@ -119,12 +122,13 @@ impl QueryBinder<'_> {
             arrival = arrival.through(&plan);
             let exprs = outputs.iter_mut().map(|(_, expr)| expr).chain(order.iter_mut().map(|key| &mut key.expr));
             let in_windows = windows.iter_mut().flat_map(|part| part.exprs_mut());
-            for expr in exprs.chain(&mut having).chain(&mut distinct_on).chain(in_windows) {
+            for expr in exprs.chain(&mut having).chain(&mut qualify).chain(&mut distinct_on).chain(in_windows) {
                 *expr = self.regroup(expr, &mut grouped)?;
             }
         }
         plan = self.filter(plan, having.unwrap_or(Expr::TRUE))?;
         self.add_windows(&mut plan, windows, &arrival)?;
+        plan = self.qualified(plan, qualify.unwrap_or(Expr::TRUE))?;
 
         let written_on = if let Some(ast::Distinct::On(items)) = &select.distinct { &items[..] } else { &[] };
         let shares = !distinct && !order_by.is_empty();
@@ -221,8 +225,6 @@ impl QueryBinder<'_> {
 
     pub fn select_list(&mut self, items: &[ast::SelectItem]) -> Result<(Outputs, Vec<Option<Scale>>)> {
         use ast::{SelectItem::*, SelectItemQualifiedWildcardKind::ObjectName};
-        let all = |fields: &[Field]| fields.iter().map(|field| (field.name.clone(), field.column.into())).collect_vec();
-        let plain = ast::WildcardAdditionalOptions::default();
         let (mut outputs, mut scales) = (Vec::new(), Vec::new());
         for item in items {
             match item {
@@ -231,20 +233,23 @@ impl QueryBinder<'_> {
                     outputs.push((self.output_name(expr, &bound), bound));
                 }
                 ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
-                    outputs.push((identifier(alias), self.expr(expr)?));
+                    let (name, position, value) = (identifier(alias), outputs.len(), self.expr(expr)?);
+                    outputs.push((name.clone(), value.clone()));
+                    self.block().aliases.push(Alias { name, position, value });
                 }
-                Wildcard(options) if *options == plain => {
+                Wildcard(options) => {
                     let scope = &self.block().scope;
                     if scope.tables.is_empty() {
                         return fail(SqlState::SYNTAX_ERROR, "SELECT * with no tables specified is not valid");
                     }
-                    outputs.extend(all(&scope.fields));
+                    let fields = scope.fields.clone();
+                    outputs.extend(self.star(fields, options)?);
                 }
-                QualifiedWildcard(ObjectName(table), options) if *options == plain => {
+                QualifiedWildcard(ObjectName(table), options) => {
                     let parts = table.0.iter().filter_map(|part| part.as_ident()).map(identifier).collect_vec();
                     let fields = self.table_fields(&parts)?.to_vec();
                     self.mentions.extend(fields.first().map(|field| field.column));
-                    outputs.extend(all(&fields));
+                    outputs.extend(self.star(fields, options)?);
                 }
                 other => return fail(SqlState::SYNTAX_ERROR, format!("syntax error in \"{other}\"")),
             }
@@ -335,13 +340,13 @@ fn refuse_other_dialects(select: &ast::Select) -> Result<()> {
         sort_by,
         having: _,
         named_window: _,
-        qualify,
+        qualify: _,
         window_before_qualify: _,
         value_table_mode,
         flavor,
     } = select;
     refuse(&[
-        (into.is_some(), "SELECT INTO"),
+        (into.is_some(), "INTO anywhere but in the first SELECT of a statement"),
         (select_modifiers.is_some() || value_table_mode.is_some(), "a modifier of SELECT"),
         (top.is_some(), "TOP"),
         (exclude.is_some(), "EXCLUDE"),
@@ -350,7 +355,6 @@ fn refuse_other_dialects(select: &ast::Select) -> Result<()> {
         (!connect_by.is_empty(), "CONNECT BY"),
         (matches!(group_by, ast::GroupByExpr::Expressions(_, with) if !with.is_empty()), "GROUP BY .. WITH"),
         (!cluster_by.is_empty() || !distribute_by.is_empty() || !sort_by.is_empty(), "CLUSTER, DISTRIBUTE or SORT BY"),
-        (qualify.is_some(), "QUALIFY"),
         (*flavor != ast::SelectFlavor::Standard, "FROM before SELECT"),
     ])
 }

@@ -38,7 +38,8 @@ impl QueryBinder<'_> {
         // The list must not see what only the other clauses may name, such as `excluded`.
         let enclosing = std::mem::take(&mut self.blocks);
         let list = self.within(scope, Clause::Plain("RETURNING"), |binder| {
-            let (outputs, scales) = binder.select_list(items)?;
+            let (mut outputs, scales) = binder.select_list(items)?;
+            binder.end_aliases(&mut outputs)?;
             let (names, exprs): (Vec<_>, _) = outputs.into_iter().unzip();
             Ok((names, binder.compute(plan, exprs)?, scales))
         });

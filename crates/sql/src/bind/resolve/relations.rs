@@ -5,7 +5,7 @@ use std::{borrow::Cow, sync::Arc};
 use itertools::Itertools;
 use model::{
     Error, FullName, Properties, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource,
-    dependencies::Mention, temporary,
+    dependencies::Mention, temporary::{ALIAS, is_temporary},
 };
 
 use super::{Resolver, fail};
@@ -122,7 +122,9 @@ impl Resolver<'_> {
     pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
         self.check_database(name)?;
         let is_written = |full: &FullName, is_qualified: bool| {
-            full.name == name.name && is_qualified.then_some(&full.schema) == name.schema.as_ref()
+            // A view reads no temporary schema but its own.
+            let is_same = |schema: &String| *schema == full.schema || schema == ALIAS && is_temporary(&full.schema);
+            full.name == name.name && name.schema.as_ref().map_or(!is_qualified, |it| is_qualified && is_same(it))
         };
         if self.is_in_catalog_view {
             let full = FullName::new("pg_catalog", &name.name);
@@ -146,8 +148,8 @@ impl Resolver<'_> {
         let meant = listed.map(|listed| &listed.meant).or(in_public.as_ref()).unwrap_or(name);
         let (full, named) = self.look_up(meant).ok_or_else(|| no_such_relation(meant))?;
         // PostgreSQL would make the view temporary too.
-        if self.defined_view.is_some() && temporary::is_temporary(&full.schema) {
-            return Err(Error::unsupported("a view that reads a temporary table"));
+        if self.defined_view.as_ref().is_some_and(|(own, _)| !is_temporary(&own.schema)) && is_temporary(&full.schema) {
+            return Err(Error::unsupported("a view that reads a temporary table").with_hint("Make the view TEMPORARY too."));
         }
         let mut source = ViewSource {
             name: full,
@@ -223,7 +225,7 @@ impl Resolver<'_> {
 
     /// Fails unless the schema exists, and is the users' to change.
     pub fn check_schema(&self, name: &str) -> Result<()> {
-        match name == temporary::ALIAS || self.schema.has_schema(name) {
+        match name == ALIAS || self.schema.has_schema(name) {
             true => Ok(()),
             false if SYSTEM_SCHEMAS.contains(&name) => permission_denied(name),
             false => fail(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist")),
