@@ -202,3 +202,6 @@ CREATE TABLE collated_clone CLONE collated;
 CREATE TABLE regretted AS SELECT 1 AS id
 
 DROP TABLE regretted
+
+CREATE FUNCTION word_of(wanted integer) RETURNS text STABLE STRICT RETURN (SELECT word FROM collated WHERE id = wanted);
+CREATE VIEW called AS SELECT word_of(1)

@@ -28,6 +28,10 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     CREATE MATERIALIZED VIEW y AS SELECT name, sum("Total") FROM z GROUP BY 1;
     CREATE VIEW x AS SELECT * FROM y;
     CREATE MATERIALIZED VIEW w (most) AS SELECT max(sum) FROM x;
+    CREATE FUNCTION sales.f(least_total numeric, mood) RETURNS TABLE (name text) STRICT LANGUAGE sql
+        AS $$ SELECT name FROM regions, sales.orders WHERE "Total" > least_total AND $2 = 'sad' $$;
+    CREATE FUNCTION e() RETURNS bigint STABLE RETURN (SELECT count(*) FROM sales.f(2, 'sad')); CREATE VIEW d AS SELECT e();
+    REVOKE EXECUTE ON FUNCTION e FROM PUBLIC; ALTER FUNCTION sales.f OWNER TO analysts;
     ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts;
     ALTER TABLE regions ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON regions TO analysts USING (title = current_user)"#;
 
@@ -51,7 +55,7 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
     for client in [&postgres, &ours] {
         client.run("INSERT INTO visits DEFAULT VALUES").await;
     }
-    let tables = ["every", "visits", "sales.orders", "sales.notes", "regions", "a", "b", "z", "y", "x", "w"]
+    let tables = ["every", "visits", "sales.orders", "sales.notes", "regions", "a", "b", "d", "z", "y", "x", "w"]
         .map(|name| format!("SELECT * FROM {name}"));
     let descriptions = [
         "SELECT enumlabel, rank() OVER (ORDER BY enumsortorder) FROM pg_enum",
@@ -59,6 +63,8 @@ async fn postgres_gets_the_same_rows_definitions_and_grants() {
         "SELECT constraint_name, unique_constraint_name, update_rule, delete_rule, position_in_unique_constraint, u.column_name
             FROM information_schema.referential_constraints JOIN information_schema.key_column_usage USING (constraint_name)
             JOIN information_schema.constraint_column_usage u USING (constraint_name)",
+        "SELECT proname, pg_get_userbyid(proowner), proacl, provolatile, proisstrict, pg_get_function_result(oid) FROM pg_proc
+            WHERE pronamespace IN ('public'::regnamespace, 'sales'::regnamespace)",
         "SELECT tablename, policyname, roles, cmd FROM pg_policies",
         "SELECT relname, relkind, pg_get_userbyid(relowner), relchecks, has_table_privilege('analysts', oid, 'SELECT')
             FROM pg_class WHERE relnamespace IN ('public'::regnamespace, 'sales'::regnamespace)",

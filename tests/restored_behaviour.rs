@@ -309,3 +309,25 @@ async fn a_key_to_a_namesake_stays_deliberate() {
         CREATE TABLE s.t (id int PRIMARY KEY, n int REFERENCES public.t); INSERT INTO s.t VALUES (1)";
     both_answer(setup, &[("TRUNCATE t CASCADE; SELECT count(*) FROM s.t", "0")]).await;
 }
+
+#[tokio::test]
+async fn functions_and_newer_syntax_mean_the_same() {
+    let setup = "CREATE ROLE a; CREATE SCHEMA s; CREATE TYPE s.size AS ENUM ('s', 'l'); SET search_path = s, public;
+        CREATE TABLE t (k int, at int, size size); INSERT INTO t VALUES (1, 1, 's'), (1, 5, 'l'), (2, 3, 'l');
+        CREATE FUNCTION t(size size, int) RETURNS TABLE (k int, word text) STRICT LANGUAGE sql
+            AS $$ SELECT k, 'it''s' FROM t WHERE size = $1 QUALIFY rank() OVER (ORDER BY at) <= $2 $$;
+        CREATE FUNCTION twice(n int) RETURNS int RETURN n * 2; REVOKE EXECUTE ON FUNCTION twice FROM PUBLIC;
+        CREATE VIEW calls AS SELECT twice(k) || word FROM t('l', 1); GRANT SELECT ON calls TO a;
+        CREATE VIEW wide AS SELECT * EXCLUDE (k) FROM t PIVOT (max(at) FOR size IN ('l'));
+        CREATE VIEW near AS SELECT sum(t.at - u.at) AS d, d * 2 AS e FROM t ASOF JOIN t u ON t.at > u.at GROUP BY ALL;
+        ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME at TO since; ALTER TABLE u ADD id serial; GRANT USAGE ON SCHEMA s TO a";
+    let expected = [
+        ("TABLE s.calls", "4it's"),
+        ("SELECT count(*) FROM s.t(NULL, 1)", "0"),
+        ("TABLE s.wide ORDER BY 1", "3 5"),
+        ("SELECT e FROM s.near", "8"),
+        ("DROP FUNCTION s.twice", "2BP01"),
+        ("SET ROLE a; SELECT s.twice(1)", "42501"),
+    ];
+    both_answer(setup, &expected).await;
+}

@@ -160,7 +160,6 @@ async fn sql_reaches_none_of_a_node_s_files() {
         format!("EXPLAIN ANALYZE COPY (SELECT relname FROM pg_class) TO '{written}'"),
         format!("CREATE EXTERNAL TABLE pg_catalog.x STORED AS CSV LOCATION '{read}'"),
         format!("WITH c AS (SELECT 1 FROM pg_class) INSERT INTO \"{written}\" SELECT * FROM c"),
-        format!("SELECT relname INTO \"{written}\" FROM pg_class"),
         format!("LOAD '{read}'"),
     ];
     let sources = ["'@'", "\"@\"", "\"file://@\"", "read_csv('@')", "pg_read_file('@')", "pg_ls_dir('@/..')"];
@@ -170,6 +169,10 @@ async fn sql_reaches_none_of_a_node_s_files() {
         attempts.extend(sources.map(|source| format!("SELECT * FROM {}{beside}", source.replace('@', &read))));
         attempts.extend(values.map(|value| format!("SELECT {}{from}", value.replace('@', &read))));
     }
+    // It makes a table of that name, and no file.
+    client
+        .run(&format!("BEGIN; SELECT relname INTO \"{written}\" FROM pg_class; COMMIT; DROP TABLE \"{written}\""))
+        .await;
     for sql in attempts {
         let error = refusal(client.simple_query(&sql).await);
         assert!(!format!("{error:?}").contains("hidden-word") && error.code().code() != "XX000", "{sql}: {error:?}");

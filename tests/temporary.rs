@@ -35,6 +35,24 @@ async fn no_other_session_can_reach_a_temporary_table() {
 }
 
 #[tokio::test]
+async fn a_temporary_view_keeps_what_it_reads_until_its_session_ends() {
+    const VIEWS: &str = "CREATE TABLE t (n integer); CREATE TEMP VIEW v AS TABLE t; CREATE TEMP VIEW w AS TABLE v";
+    let cluster = Cluster::start(1).await;
+    let (owner, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    owner.run(VIEWS).await;
+    assert_eq!(owner.row("SELECT count(*) FROM shardline.definitions WHERE kind = 'view'").await, "0");
+    for (sql, state) in [("TABLE v", "42P01"), ("DROP TABLE t", "2BP01"), ("ALTER TABLE t ALTER n TYPE text", "0A000")]
+    {
+        assert_eq!(other.state(sql).await, state, "{sql}");
+    }
+    other.run("DROP TABLE t CASCADE").await;
+    assert_eq!(owner.state("TABLE w").await, "42P01");
+    owner.run(VIEWS).await;
+    drop(owner);
+    eventually("the views are gone", async || other.simple_query("DROP TABLE t").await.is_ok()).await;
+}
+
+#[tokio::test]
 async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_node() {
     let cluster = Cluster::on_files(5).await;
     let (closed, paused, killed) = (cluster.connect(1).await, cluster.connect(4).await, cluster.connect(5).await);

@@ -49,3 +49,56 @@ async fn the_right_to_set_a_serial_comes_by_default_and_outlasts_a_new_default()
         assert_eq!([ann.row(&set).await, admin.state(&format!("SET ROLE bob; {set}")).await], ["5", "42501"]);
     }
 }
+
+#[tokio::test]
+async fn a_function_in_sql_and_a_write_in_a_with_have_only_the_callers_rights() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin
+        .run(
+            "GRANT CREATE ON SCHEMA public TO ann; SET ROLE bob;
+            CREATE FUNCTION hr.paid() RETURNS bigint RETURN (SELECT sum(amount) FROM hr.pay);
+            CREATE VIEW hr.shown AS SELECT hr.paid(); GRANT SELECT ON hr.shown TO ann; RESET ROLE",
+        )
+        .await;
+    ann.run("CREATE TEMP VIEW own AS TABLE hr.pay; CREATE MATERIALIZED VIEW kept AS SELECT hr.paid() WITH NO DATA")
+        .await;
+    assert_eq!(admin.state("REFRESH MATERIALIZED VIEW kept").await, "42501");
+    let calls = ["SELECT hr.paid()", "TABLE hr.shown"];
+    for sql in calls.into_iter().chain([
+        "TABLE own",
+        "SELECT * INTO mine FROM hr.pay",
+        "WITH gone AS (DELETE FROM hr.pay) SELECT 1",
+        "DROP FUNCTION hr.paid",
+        "ALTER FUNCTION hr.paid OWNER TO ann",
+        "GRANT EXECUTE ON FUNCTION hr.paid() TO ann",
+    ]) {
+        assert_eq!(ann.state(sql).await, "42501", "{sql}");
+    }
+    admin.run("GRANT CREATE ON SCHEMA hr TO ann; GRANT SELECT, DELETE ON hr.pay TO ann").await;
+    for sql in
+        ["CREATE OR REPLACE FUNCTION hr.paid() RETURNS bigint RETURN 0", "CREATE OR REPLACE TABLE hr.shop AS SELECT 1"]
+    {
+        admin.run("CREATE OR REPLACE TABLE hr.shop (n integer)").await;
+        assert_eq!(ann.state(sql).await, "42501", "{sql}");
+    }
+
+    admin.run("ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY first ON hr.pay USING (id = 1)").await;
+    for sql in calls.into_iter().chain([
+        "SELECT p.amount FROM (SELECT 9 AS id) t ASOF JOIN hr.pay p ON t.id >= p.id",
+        "SELECT coalesce(b, a) FROM hr.pay PIVOT (sum(amount) FOR id IN (1 a, 2 b))",
+    ]) {
+        assert_eq!(ann.row(sql).await, "10", "{sql}");
+    }
+    admin.run("REFRESH MATERIALIZED VIEW kept; REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA hr FROM PUBLIC").await;
+    assert_eq!(ann.row("TABLE kept").await, "10");
+    for sql in calls {
+        assert_eq!(ann.state(sql).await, "42501", "{sql}");
+    }
+    admin.run("GRANT EXECUTE ON FUNCTION hr.paid TO analysts").await;
+    assert_eq!(
+        ann.row("WITH gone AS (DELETE FROM hr.pay RETURNING amount) SELECT sum(amount) + hr.paid() FROM gone").await,
+        "20"
+    );
+    assert_eq!(admin.row("SELECT hr.paid()").await, "20");
+}

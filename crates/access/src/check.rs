@@ -74,7 +74,7 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
-        Secured::View(name) => {
+        Secured::View(name) | Secured::Function(name) => {
             let is_same = Some(pinned.view(name)?) == latest.view(name);
             let last = latest.last_seen_view(name, since);
             let partition = last.as_ref().filter(|(it, _)| it.properties.partition_bound.is_some());
@@ -129,7 +129,7 @@ pub fn acl_of(snapshot: &Snapshot, object: &Secured) -> Option<Arc<Acl>> {
         Secured::Table(origin) | Secured::Sequence(origin) => {
             snapshot.table_by_origin(*origin).map(|table| table.properties.acl())
         }
-        Secured::View(name) => snapshot.view(name).map(|view| view.properties.acl()),
+        Secured::View(name) | Secured::Function(name) => snapshot.view(name).map(|view| view.properties.acl()),
         Secured::Schema(name) => snapshot.has_schema(name).then(|| snapshot.acl(Some(name))),
         Secured::Database => Some(snapshot.acl(None)),
     }

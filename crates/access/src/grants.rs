@@ -86,7 +86,9 @@ impl<'a> Edit<'a> {
                     _ if !identity.standing_for(from)?.contains(&self.acl.owner) => {}
                     Secured::Database => {}
                     Secured::Schema(_) => self.set_owner(to)?,
-                    Secured::Table(_) | Secured::Sequence(_) | Secured::View(_) => self.hand_to(owner),
+                    Secured::Table(_) | Secured::Sequence(_) | Secured::View(_) | Secured::Function(_) => {
+                        self.hand_to(owner)
+                    }
                 }
                 Ok(())
             }
@@ -250,7 +252,7 @@ impl<'a> Edit<'a> {
                 table.properties.acl = Some(new);
                 (Some(Change::Expect(old)), Change::AlterTable(Arc::new(table)))
             }
-            Secured::View(name) => {
+            Secured::View(name) | Secured::Function(name) => {
                 let old = self.snapshot.view(name)?;
                 let mut view = View::clone(&old);
                 view.properties.acl = Some(new);
@@ -267,7 +269,7 @@ fn relation_name(snapshot: &Snapshot, object: &Secured) -> Option<model::FullNam
         Secured::Table(origin) | Secured::Sequence(origin) => {
             snapshot.table_by_origin(*origin).map(|table| table.full_name())
         }
-        Secured::View(name) => Some(name.clone()),
+        Secured::View(name) | Secured::Function(name) => Some(name.clone()),
         Secured::Schema(_) | Secured::Database => None,
     }
 }

@@ -235,7 +235,7 @@ impl Edit<'_> {
     fn naming(&self, role: RoleId) -> impl Iterator<Item = Secured> {
         let snapshot = &self.snapshot;
         let tables = snapshot.tables().filter(|it| !is_temporary(&it.schema)).map(|it| Secured::of(&it));
-        let relations = tables.chain(snapshot.views().map(|view| Secured::View(view.name.clone())));
+        let relations = tables.chain(snapshot.views().map(|view| Secured::of_view(&view)));
         let all = relations.chain(snapshot.schemas().map(Secured::Schema)).chain([Secured::Database]);
         let all = all.inspect(|_| model::interrupt::poll());
         all.filter(move |object| acl_of(snapshot, object).is_some_and(|acl| acl.roles().any(|id| id == role)))

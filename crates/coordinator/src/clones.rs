@@ -24,7 +24,7 @@ pub async fn create(run: &mut Run, transaction: &mut Transaction, cloning: Cloni
     if must_not_change {
         transaction.change(Change::Require { premise: Premise::NotWritten(source.id), since: committed.version() });
     }
-    tables::create(run, transaction, table, None, None).await?;
+    tables::create(run, transaction, table, None, None, None).await?;
     let made = run.view.uncommitted.iter().rev().find_map(|change| match change {
         Change::CreateTable(table) => Some(table.clone()),
         _ => None,

@@ -41,6 +41,7 @@ pub fn columns_of(statement: Statement) -> Option<Vec<(String, Type)>> {
         Statement::Write(write) if !write.returning.is_empty() => {
             Some(write.returning.into_iter().map(|it| it.0).collect())
         }
+        Statement::Chain(mut parts) => columns_of(parts.pop()?.0),
         Statement::Explain { .. } => Some(text_columns(&[PLAN_COLUMN])),
         _ => None,
     }
@@ -99,6 +100,7 @@ pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statem
             Box::pin(crate::batch::execute(run, transaction, *write)).await
         }
         Statement::Write(write) => writes::execute(run, transaction, *write).await,
+        Statement::Chain(parts) => Box::pin(writes::execute_chain(run, transaction, parts)).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {
             Outcome::Done { rows, .. } => Outcome::Done { tag: "COPY", rows },
             other => other,
@@ -173,10 +175,11 @@ pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statem
             if is_temporary(&view.name.schema) {
                 Arc::make_mut(&mut view).name.schema = Box::pin(tables::temporary_schema(run, transaction)).await?;
             }
+            let tag = if view.is_function() { "CREATE FUNCTION" } else { "CREATE VIEW" };
             let change = Change::CreateView { view, replace: or_replace };
             run.view.snapshot.with_uncommitted(std::slice::from_ref(&change))?;
             transaction.change(change);
-            Ok(Outcome::done("CREATE VIEW"))
+            Ok(Outcome::done(tag))
         }
         Statement::RenameView { tag, old, new, readers } => {
             let follow = |reader| {

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use catalog::Change;
-use model::{ClusterVersion, Error, Result, SqlState, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary};
+use model::{
+    ClusterVersion, Error, Result, SqlState, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary,
+};
 use sql::{Alteration, OldRows, OnCommit, Statement};
 
 use crate::{

@@ -10,7 +10,7 @@ use model::{
 };
 use planner::Goal;
 use shards::Written;
-use sql::{Step, Write};
+use sql::{Statement, Step, Write};
 
 use crate::{
     Outcome, Run, Transaction, keys, replay::Replay, retry::Work, sequences::Drawer, statement::described, tables_read,
@@ -44,20 +44,64 @@ pub async fn execute_on(
     statement: Write,
     given: Option<Batches>,
 ) -> Result<Outcome> {
-    let Write { tag, table, steps, query, keys, returning, rounds: _ } = statement;
-    let (columns, places): (Vec<_>, Vec<_>) = returning.into_iter().unzip();
-    let computed = steps.last().map_or(&[][..], |step| &step.query.output);
-    let output = Vec::from_iter(places.iter().map(|&at| computed[at]));
+    let (tag, columns) = (statement.tag, Vec::from_iter(statement.returning.iter().map(|it| it.0.clone())));
+    let computed = statement.steps.last().map_or(&[][..], |step| &step.query.output);
+    let output = Vec::from_iter(statement.returning.iter().map(|&(_, at)| computed[at]));
+    match change_rows(run, transaction, statement, given).await? {
+        (_, Some(returned)) => described(run, || returned.read(run), &output, columns).await,
+        (rows, None) => Ok(Outcome::Done { tag, rows: Some(rows) }),
+    }
+}
 
+/// The rows of a RETURNING: the answer of a write's last step, and the places of the columns in that.
+struct Returned(StepRows, Vec<usize>);
+
+impl Returned {
+    fn read(&self, run: &Run) -> Batches {
+        let places = self.1.clone();
+        self.0.clone().read(run).map(move |batch| Ok(batch?.project(&places)?)).boxed()
+    }
+}
+
+/// Gives their number.
+async fn change_rows(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    Write { table, steps, query, keys, returning, .. }: Write,
+    given: Option<Batches>,
+) -> Result<(u64, Option<Returned>)> {
     let (written, last_step) = write_given(run, transaction, &table, (given, steps), query).await?;
-    let rows = Some(written.rows + written.dropped_rows);
+    let (rows, places) = (written.rows + written.dropped_rows, Vec::from_iter(returning.iter().map(|it| it.1)));
     keys::add_rows(run, transaction, table, written, keys).await?;
-    let Some(answer) = last_step.filter(|_| !columns.is_empty()) else { return Ok(Outcome::Done { tag, rows }) };
-    let read = || {
-        let places = places.clone();
-        answer.clone().read(run).map(move |batch| Ok(batch?.project(&places)?)).boxed()
-    };
-    described(run, read, &output, columns).await
+    Ok((rows, last_step.filter(|_| !places.is_empty()).map(|answer| Returned(answer, places))))
+}
+
+/// For `Statement::Chain`. Each part starts from the view that the statement began with.
+pub async fn execute_chain(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    parts: Vec<(Statement, Option<usize>)>,
+) -> Result<Outcome> {
+    let (view, count, mut returned) = (run.view.clone(), parts.len(), Vec::<Option<Returned>>::new());
+    for (part, input) in parts {
+        run.view = view.clone();
+        let given = input.and_then(|at| Some(returned[at].as_ref()?.read(run)));
+        match part {
+            Statement::Write(write) if returned.len() + 1 < count => {
+                returned.push(Box::pin(change_rows(run, transaction, *write, given)).await?.1);
+                // Whatever is written from here on may follow from the rows of these tables.
+                transaction.note_read(&run.tables);
+            }
+            Statement::Write(write) => return Box::pin(execute_on(run, transaction, *write, given)).await,
+            Statement::Query { query, columns } => {
+                let output = query.output.clone();
+                let rows = Box::pin(StepRows::of(run, query, given)).await?;
+                return described(run, || rows.clone().read(run), &output, columns).await;
+            }
+            _ => break,
+        }
+    }
+    Err(Error::internal("a WITH is followed by neither a query nor a write"))
 }
 
 /// Also gives the answer of the last step.

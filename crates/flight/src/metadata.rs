@@ -125,9 +125,9 @@ fn table_names(snapshot: &Snapshot, request: &CommandGetTables) -> Result<Record
     let tables =
         snapshot.tables().filter(|table| table.properties.is_of_table()).map(|table| (table.full_name(), TABLE));
     let mut builder = CommandGetTables { include_schema: false, ..request.clone() }.into_builder();
-    for (name, kind) in
-        tables.chain(snapshot.views().filter(|view| view.is_plain()).map(|view| (view.name.clone(), VIEW)))
-    {
+    for (name, kind) in tables.chain(
+        snapshot.views().filter(|view| view.is_plain() && !view.is_function()).map(|view| (view.name.clone(), VIEW)),
+    ) {
         builder.append(DATABASE, name.schema, name.name, kind, &Schema::empty()).map_err(Error::internal)?;
     }
     builder.build().map_err(Error::internal)

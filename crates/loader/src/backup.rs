@@ -238,7 +238,7 @@ async fn without_rows(connection: &Connection, objects: &Objects, has_exact: boo
         match kind.as_str() {
             "schema" => manifest.schemas.push(statement().await?),
             "sequence" | "type" => manifest.types_and_sequences.push(statement().await?),
-            "view" | "materialized view" => manifest.views.push(statement().await?),
+            "view" | "materialized view" | "function" => manifest.views.push(statement().await?),
             "table" => {
                 let (folder, statement) = (folder(manifest.tables.len() + 1, full_name), statement().await?);
                 manifest.tables.push(SavedTable {

@@ -96,7 +96,7 @@ fn dots_as_commas(name: &str) -> String {
 
 /// The table or view that a manifest's statement makes, in its quotes. The statement need not be sound beyond that.
 fn made_by(statement: &str) -> Option<&str> {
-    name_after(&["CREATE TABLE ", "CREATE VIEW ", "CREATE PREBUILT MATERIALIZED VIEW "], statement)
+    name_after(&["CREATE TABLE ", "CREATE VIEW ", "CREATE PREBUILT MATERIALIZED VIEW ", "CREATE FUNCTION "], statement)
 }
 
 /// As `made_by`, for types and sequences too.

@@ -14,6 +14,8 @@ pub enum RelationKind {
     Sequence,
     /// An enum type. It shares the names of relations.
     Type,
+    /// A function in SQL. It is a `View` with a signature.
+    Function,
 }
 
 impl Table {
@@ -33,6 +35,7 @@ impl View {
         match &self.properties {
             it if it.materialized.is_some() => RelationKind::Materialized,
             it if it.partition_bound.is_some() => RelationKind::Partition,
+            it if it.signature.is_some() => RelationKind::Function,
             _ => RelationKind::View,
         }
     }

@@ -20,6 +20,7 @@ pub mod finish;
 pub mod foreign_keys;
 pub mod form;
 pub mod format;
+pub mod functions;
 pub mod hash;
 pub mod history;
 mod ids;

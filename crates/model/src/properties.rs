@@ -14,11 +14,12 @@ use crate::{
     dependencies::Needed,
     enums::Labels,
     foreign_keys::ForeignKey,
+    functions::Signature,
     partitions::{PartitionBound, PartitionScheme},
     policy::RowSecurity,
 };
 
-/// Columns go by their positions, which never change. A view has only comments, `written_names`, `acl`, `partition_bound` and `needs`.
+/// Columns go by their positions, which never change. A view has only comments, `written_names`, `acl`, `partition_bound`, `needs` and `signature`.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Property>", into = "Vec<Property>")]
 pub struct Properties {
@@ -70,6 +71,8 @@ pub struct Properties {
     pub in_c: BTreeSet<usize>,
     /// For each column that was added with a constant default, what the rows that do not store it have in it. It is not NULL.
     pub missing_values: BTreeMap<usize, Value>,
+    /// If a view has this, it is a function.
+    pub signature: Option<Arc<Signature>>,
 }
 
 /// The stored form of `Properties`. Unlike a struct it can grow, by a variant at its end.
@@ -102,6 +105,7 @@ enum Property {
     MissingPartition(FullName),
     ToPrimaryKey(String),
     MissingValue(usize, Value),
+    Signature(Arc<Signature>),
 }
 
 /// A materialized view is a table and a view of one name. Neither exists without the other.
@@ -241,7 +245,11 @@ impl Properties {
             in_c,
             missing_partitions,
             missing_values,
+            signature,
         } = self;
+        if signature.is_some() {
+            return ClusterVersion::V9;
+        }
         if !missing_values.is_empty() {
             return ClusterVersion::V7;
         }
@@ -365,6 +373,7 @@ impl From<Vec<Property>> for Properties {
                 Property::Needs(needed) => drop(all.needs.insert(needed)),
                 Property::ToPrimaryKey(name) => drop(all.to_primary_key.insert(name)),
                 Property::MissingValue(column, value) => drop(all.missing_values.insert(column, value)),
+                Property::Signature(signature) => all.signature = Some(signature),
                 Property::InC(column) => drop(all.in_c.insert(column)),
             }
         }
@@ -402,6 +411,7 @@ impl From<Properties> for Vec<Property> {
             in_c,
             missing_partitions,
             missing_values,
+            signature,
         }: Properties,
     ) -> Self {
         let mut stored = Self::from_iter(comments.into_iter().map(|(on, text)| Property::Comment(on, text)));
@@ -431,6 +441,7 @@ impl From<Properties> for Vec<Property> {
         stored.extend(in_c.into_iter().map(Property::InC));
         stored.extend(missing_partitions.into_iter().map(Property::MissingPartition));
         stored.extend(missing_values.into_iter().map(|(column, value)| Property::MissingValue(column, value)));
+        stored.extend(signature.map(Property::Signature));
         stored
     }
 }

@@ -5,6 +5,7 @@
 //! rows live, how many there are, or how a query runs.
 
 mod bind;
+mod function_script;
 mod limits;
 mod lower;
 mod parse;

@@ -18,6 +18,7 @@ pub enum Secured {
     Table(TableId),
     Sequence(TableId),
     View(FullName),
+    Function(FullName),
     Schema(String),
     Database,
 }
@@ -27,10 +28,15 @@ impl Secured {
         if table.properties.is_sequence { Self::Sequence(table.origin) } else { Self::Table(table.origin) }
     }
 
+    pub fn of_view(view: &model::View) -> Self {
+        if view.is_function() { Self::Function(view.name.clone()) } else { Self::View(view.name.clone()) }
+    }
+
     pub fn kind(&self) -> Kind {
         match self {
             Self::Table(_) | Self::View(_) => Kind::Table,
             Self::Sequence(_) => Kind::Sequence,
+            Self::Function(_) => Kind::Function,
             Self::Schema(_) => Kind::Schema,
             Self::Database => Kind::Database,
         }

@@ -43,8 +43,9 @@ pub fn role_additions(role: &Role, roles: &Roles) -> String {
 
 /// `name` is SQL already.
 pub fn relation_rights(name: &str, properties: &Properties, roles: &Roles) -> String {
-    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { "TABLE" });
-    let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
+    let altered = if properties.signature.is_some() { "FUNCTION" } else { "TABLE" };
+    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { altered });
+    let owner = format!("ALTER {altered} {name} OWNER TO {}", role_text(roles, acl.owner));
     [owner].into_iter().chain(grants(&format!("{kind} {name}"), acl, roles)).join(";\n")
 }
 

@@ -13,6 +13,7 @@ use model::{
 use crate::{
     Schema, Statement,
     bind::{action_text, bound_text, referenced_by},
+    function_script::create_function,
     limits::{MAX_PIECE_BYTES, MAX_TEXT_BYTES},
     parse::MAX_NAME_BYTES,
 };
@@ -303,7 +304,7 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
             source.columns = table.visible().filter_map(|(at, _)| source.columns.get(at).cloned()).collect();
         }
     }
-    let create = create_view(&view, |source| match table_of(source) {
+    let create = view_or_function(&view, schema, |source| match table_of(source) {
         Some(table) => Some((table.full_name(), table.visible().map(|(_, own)| own.name.clone()).collect())),
         None => match schema.view_read_by(source) {
             Some(view) => Some((view.name.clone(), view.columns.iter().map(|column| column.name.clone()).collect())),
@@ -362,9 +363,10 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
             let word = "\"".repeat(MAX_NAME_BYTES);
             let name = FullName::new(&word, &word);
             let renamed = View { name: name.clone(), ..View::clone(view) };
-            let create = create_view(&renamed, |_| Some((name.clone(), Vec::new())));
+            let create =
+                view_or_function(&renamed, &crate::MemorySchema::default(), |_| Some((name.clone(), Vec::new())));
             let comments = comments("VIEW", &quote_full_name(&name), &view.columns, &view.properties);
-            check([vec![create], comments].concat(), MAX_TEXT_BYTES)
+            check([vec![create], comments].concat(), if view.is_function() { MAX_PIECE_BYTES } else { MAX_TEXT_BYTES })
         }
         _ => Ok(()),
     }
@@ -381,13 +383,17 @@ fn create_table_of(name: &str, elements: Vec<String>) -> String {
     format!("CREATE TABLE {name} (\n    {}\n)", elements.join(",\n    "))
 }
 
-fn column_text(column: &TableColumn, schema: &dyn Schema) -> String {
-    let ty = match column.ty.scalar() {
+pub(crate) fn type_text(ty: Type, schema: &dyn Schema) -> String {
+    match ty.scalar() {
         Type::Enum(id) if let Some(definition) = schema.table_by_origin(id.origin()) => {
-            quote_full_name(&definition.full_name()) + if column.ty.is_array() { "[]" } else { "" }
+            quote_full_name(&definition.full_name()) + if ty.is_array() { "[]" } else { "" }
         }
-        _ => declaration(column.ty),
-    };
+        _ => declaration(ty),
+    }
+}
+
+fn column_text(column: &TableColumn, schema: &dyn Schema) -> String {
+    let ty = type_text(column.ty, schema);
     let not_null = if column.not_null { " NOT NULL" } else { "" };
     format!("{} {ty}{not_null}", quote(&column.name))
 }
@@ -406,6 +412,14 @@ pub fn distribution_text(table: &Table) -> String {
 /// To be run with `public` as the search path. `now` gives a source's present name and columns. Where those are no
 /// longer what the view's text says, SOURCES tells the difference.
 pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, Vec<String>)>) -> String {
+    view_or_function(view, &crate::MemorySchema::default(), now)
+}
+
+fn view_or_function(
+    view: &View,
+    schema: &dyn Schema,
+    now: impl Fn(&ViewSource) -> Option<(FullName, Vec<String>)>,
+) -> String {
     let listed = |(written, source): (_, &ViewSource)| {
         let ((name, columns), source) = (now(source)?, source.called(written));
         let is_found = source.is_qualified || crate::pg_catalog::needs_no_schema(&name);
@@ -422,6 +436,10 @@ pub fn create_view(view: &View, now: impl Fn(&ViewSource) -> Option<(FullName, V
         sources => format!(" SOURCES ({sources})"),
     };
     let written = view.written.as_ref().map(written_at).unwrap_or_default();
+    if view.is_function() {
+        let (name, clauses) = (quote_full_name(&view.name) + " ", sources + &written);
+        return create_function(view, (&name, &clauses, &view.sql), &quote, &|ty| type_text(ty, schema));
+    }
     let kind = if view.is_plain() { "" } else { " PREBUILT MATERIALIZED" };
     format!("CREATE{kind} VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)
 }

@@ -102,7 +102,7 @@ fn what_we_lack_is_refused() {
     for text in [
         "WITH RECURSIVE r AS (SELECT * FROM s), s AS (SELECT 1) SELECT * FROM r",
         "SELECT * FROM a FOR UPDATE",
-        "SELECT * INTO c FROM a",
+        "SELECT * FROM (SELECT * INTO c FROM a) t",
         "SELECT * FROM a FETCH FIRST 2 ROWS ONLY OFFSET 1",
         "SELECT * FROM a FETCH FIRST (1 + 1) ROWS ONLY",
         "SELECT * FROM a JOIN b USING (id, k) AS both_keys",
@@ -114,7 +114,7 @@ fn what_we_lack_is_refused() {
         "SELECT count(generate_series(1, 2))",
         "CREATE TABLE c (k integer PRIMARY KEY DEFERRABLE)",
         "CREATE TABLE c (k integer UNIQUE) DISTRIBUTED RANDOMLY",
-        "CREATE TEMP VIEW c AS SELECT 1",
+        "CREATE MATERIALIZED VIEW pg_temp.c AS SELECT 1",
         "INSERT INTO a VALUES (1) ON CONFLICT (abs(k)) DO NOTHING",
         "COPY a FROM STDIN WHERE k > 1",
     ] {

@@ -10,6 +10,7 @@
 //! | `describe` | | the texts of views and formulas once more, to show them or to learn what they use |
 //! | `define` | `DefinitionBinder` | CREATE, ALTER, DROP, GRANT and their kin |
 
+mod chain;
 mod define;
 mod describe;
 mod only;
@@ -31,7 +32,7 @@ pub use resolve::{
 use statements::StatementBinder;
 pub use write::{ReplicatedChanges, any_change_within};
 
-use crate::{Bound, Parameters, Parsed, PreparedAt, Schema, limits::on_large_stack};
+use crate::{Bound, Parameters, Parsed, PreparedAt, Schema, limits::on_large_stack, parse::Syntax};
 
 /// Resolves the names in `parsed`, and types its expressions.
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
@@ -44,7 +45,20 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
     if let Some(PreparedAt { now, time_zone }) = parsed.prepared_at().filter(is_earlier) {
         environment.literal_clock = Some(query::clock_at(now, time_zone));
     }
-    on_large_stack(|| StatementBinder::bind(parsed, schema, environment, parameters))
+    on_large_stack(|| match parsed.syntax() {
+        Syntax::Chain(chain) => chain::bind(parsed, chain, schema, environment, parameters),
+        syntax => {
+            let (statement, queries) =
+                StatementBinder::bind((parsed, syntax), schema, environment, parameters, &mut |_| Ok(()))?;
+            Ok(Bound {
+                statement,
+                parameter_types: queries.parameter_types()?,
+                needs: queries.resolver.needs.take(),
+                partition_uses: queries.resolver.partition_uses.take(),
+                reads_catalog: queries.reads_catalog(),
+            })
+        }
+    })
 }
 
 fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {

@@ -11,7 +11,7 @@ use super::{
     resolve::check_unique,
     write::WriteBinder,
 };
-use crate::{Bound, Parameters, Parsed, Schema, Statement, parse::Syntax};
+use crate::{Parameters, Parsed, Schema, Statement, parse::Syntax};
 
 pub struct StatementBinder<'a> {
     schema: &'a dyn Schema,
@@ -21,20 +21,25 @@ pub struct StatementBinder<'a> {
 }
 
 impl<'a> StatementBinder<'a> {
+    /// `syntax` is that of `parsed`, or a part of it. `prepare` gives each new binder what that part may name.
     pub fn bind(
-        parsed: &Parsed,
+        (parsed, syntax): (&Parsed, &Syntax),
         schema: &'a dyn Schema,
         environment: &Environment,
         parameters: Parameters<'a>,
-    ) -> Result<Bound> {
-        let new = || Self { schema, queries: QueryBinder::new(schema, environment, parameters), heeds_policies: false };
-        let mut binder = new();
-        let mut statement = binder.statement(parsed.syntax());
+        prepare: &mut dyn FnMut(&mut QueryBinder) -> Result<()>,
+    ) -> Result<(Statement, QueryBinder<'a>)> {
+        let mut new = || {
+            let mut queries = QueryBinder::new(schema, environment, parameters);
+            prepare(&mut queries).map(|()| Self { schema, queries, heeds_policies: false })
+        };
+        let mut binder = new()?;
+        let mut statement = binder.statement(syntax);
         // A write that names a column must pass the policies for SELECT too. Only binding it shows whether it does.
         if statement.is_ok() && binder.heeds_policies && binder.queries.names_written_column {
-            binder = new();
+            binder = new()?;
             binder.queries.names_written_column = true;
-            statement = binder.statement(parsed.syntax());
+            statement = binder.statement(syntax);
         }
         let mut statement = binder.queries.unless_draws_are_left(statement)?;
         binder.queries.check_populated()?;
@@ -44,14 +49,7 @@ impl<'a> StatementBinder<'a> {
         let definitions = DefinitionBinder::new(&mut binder.queries);
         definitions.check_new_names(&mut statement)?;
         let statement = definitions.with_consequences(statement)?;
-        let queries = binder.queries;
-        Ok(Bound {
-            statement,
-            parameter_types: queries.parameter_types()?,
-            needs: queries.resolver.needs.take(),
-            partition_uses: queries.resolver.partition_uses.take(),
-            reads_catalog: queries.reads_catalog(),
-        })
+        Ok((statement, binder.queries))
     }
 
     fn statement(&mut self, syntax: &Syntax) -> Result<Statement> {

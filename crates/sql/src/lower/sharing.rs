@@ -56,6 +56,13 @@ impl Builder {
         }
     }
 
+    /// Whether another query would get the same rows from `plan`, on the same snapshot.
+    pub fn gives_same_rows(&self, plan: &Logical) -> bool {
+        let readers = readers_of(&self.shared, plan);
+        let read = self.shared.iter().zip(readers).filter(|(_, readers)| *readers > 0).map(|(shared, _)| &shared.plan);
+        read.chain([plan]).all(|plan| is_repeatable(plan) && !tree::is_volatile(plan))
+    }
+
     /// Whether `plan` has a volatile function, be it in a shared result.
     pub fn draws(&self, plan: &Logical) -> bool {
         let mut read = self.shared.iter().zip(readers_of(&self.shared, plan));

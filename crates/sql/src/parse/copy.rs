@@ -61,6 +61,7 @@ impl Reader<'_> {
             Syntax::Query(_) => false,
             Syntax::Insert(insert) if !insert.returning.is_empty() => true,
             Syntax::Modify(modify) if !modify.returning.is_empty() => true,
+            Syntax::Chain(_) => return Err(Error::unsupported("COPY of a statement with a write in its WITH")),
             _ => return Err(Error::unsupported("COPY of a write without RETURNING")),
         };
         let query = Box::new(query);

@@ -6,7 +6,7 @@ use model::{
 };
 use sqlparser::tokenizer::Token;
 
-use super::{Name, Syntax, reader::Reader, tokens};
+use super::{FunctionName, Name, Syntax, reader::Reader, tokens};
 use crate::rights::{AclCommand, Granting, RoleName, UserCommand};
 
 /// The objects of an `AclCommand`.
@@ -14,6 +14,7 @@ use crate::rights::{AclCommand, Granting, RoleName, UserCommand};
 pub enum Targets {
     Relations(Vec<Name>),
     Sequences(Vec<Name>),
+    Functions(Vec<FunctionName>),
     /// Of an ALTER TABLE or one of its kin.
     Altered {
         name: Name,
@@ -39,7 +40,7 @@ const PLURALS: [(&str, Kind); 7] = [
 
 #[rustfmt::skip]
 const OTHER_OBJECTS: &[&str] = &[
-    "function", "procedure", "routine", "type", "domain", "language", "large object", "tablespace", "foreign",
+    "procedure", "routine", "type", "domain", "language", "large object", "tablespace", "foreign",
     "parameter",
 ];
 
@@ -68,16 +69,25 @@ impl Reader<'_> {
         Ok(Some(Syntax::Acl { tag, command, targets }))
     }
 
-    fn cascades(&mut self) -> bool {
+    pub fn cascades(&mut self) -> bool {
         self.eat_any(&["cascade", "restrict"]) == Some("cascade")
     }
 
     fn new_owner(&mut self) -> Result<Option<Syntax>> {
-        let tags =
-            ["ALTER TABLE", "ALTER SEQUENCE", "ALTER TYPE", "ALTER VIEW", "ALTER MATERIALIZED VIEW", "ALTER SCHEMA"];
+        let tags = [
+            "ALTER TABLE",
+            "ALTER SEQUENCE",
+            "ALTER TYPE",
+            "ALTER VIEW",
+            "ALTER MATERIALIZED VIEW",
+            "ALTER SCHEMA",
+            "ALTER FUNCTION",
+        ];
         let Some(tag) = tags.into_iter().find(|tag| self.eat(tag)) else { return Ok(None) };
         let targets = if tag == "ALTER SCHEMA" {
             Targets::Schemas(vec![self.word()?])
+        } else if tag == "ALTER FUNCTION" {
+            Targets::Functions(vec![self.function_name()?])
         } else {
             let (if_exists, _, name) = (self.eat("if exists"), self.eat("only"), self.name()?);
             Targets::Altered { name, if_exists }
@@ -142,7 +152,8 @@ impl Reader<'_> {
         // A table may be called `schema` or `type`.
         if matches!(self.peek(1), Token::Word(_)) && !tokens::is_any(self.peek(1), &["to", "from"]) {
             self.refuse(OTHER_OBJECTS, "GRANT and REVOKE")?;
-            match self.eat_any(&["all", "schema", "database", "sequence", "table"]) {
+            match self.eat_any(&["all", "schema", "database", "sequence", "table", "function"]) {
+                Some("function") => return Ok((Kind::Function, Targets::Functions(self.list(Self::function_name)?))),
                 Some("sequence") => return Ok((Kind::Sequence, Targets::Sequences(self.list(Self::name)?))),
                 Some("all") => {
                     let (kind, _) = (self.plural()?, self.expect("in schema")?);

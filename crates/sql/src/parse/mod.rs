@@ -4,6 +4,7 @@
 mod alter;
 mod annotations;
 mod batches;
+mod chain;
 mod copy;
 mod cursors;
 mod depth;
@@ -12,6 +13,7 @@ mod dialect;
 mod enums;
 mod escapes;
 mod files;
+mod functions;
 mod grants;
 mod history;
 mod insert;
@@ -44,9 +46,11 @@ use std::sync::Arc;
 
 pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
+pub use chain::{Chain, Link};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 pub use enums::TypeCommand;
+pub use functions::{FunctionCommand, FunctionDefinition, FunctionName, FunctionResult, stored_name};
 pub use grants::Targets;
 pub use history::HistoryCommand;
 pub use insert::{Arbiter, Insert, OnConflict};
@@ -161,6 +165,7 @@ impl Parsed {
                 | Syntax::Insert(_)
                 | Syntax::Modify(_)
                 | Syntax::Merge(_)
+                | Syntax::Chain(_)
                 | Syntax::Declare { .. }
                 | Syntax::Explain { .. }
                 | Syntax::CreateTable { contents: Contents::Query { .. }, .. }
@@ -256,7 +261,7 @@ impl Parsed {
 
     /// PostgreSQL's name for it, if it is a write that may have RETURNING.
     pub fn write_tag(&self) -> Option<&'static str> {
-        match self.syntax() {
+        match if let Syntax::Chain(chain) = self.syntax() { &chain.last } else { self.syntax() } {
             Syntax::Insert(_) => Some("INSERT"),
             Syntax::Modify(modify) => Some(modify.tag()),
             _ => None,
@@ -266,6 +271,11 @@ impl Parsed {
     /// Whether it is a query and nothing more.
     pub fn is_query(&self) -> bool {
         matches!(self.syntax(), Syntax::Query(_))
+    }
+
+    /// As `is_query`, without a COPY, a cursor or a signal around it.
+    pub(crate) fn is_plain_query(&self) -> bool {
+        matches!(self.0.1, Syntax::Query(_))
     }
 
     /// The query that it is, or whose rows it would store or explain.
@@ -363,6 +373,8 @@ pub enum Syntax {
     Subscription(SubscriptionCommand),
     Replicate(Box<crate::ReplicatedChanges>),
     History(Box<HistoryCommand>),
+    Function(Box<FunctionCommand>),
+    Chain(Box<Chain>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

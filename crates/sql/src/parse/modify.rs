@@ -1,10 +1,7 @@
 //! The grammar of DELETE and UPDATE, and the clauses that INSERT and MERGE share with them.
 
 use model::{Error, Result, SqlState};
-use sqlparser::{
-    ast::{self, helpers::attached_token::AttachedToken},
-    tokenizer::Token,
-};
+use sqlparser::{ast, tokenizer::Token};
 
 use super::{Cell, Name, Syntax, reader::Reader};
 
@@ -37,13 +34,13 @@ impl Reader<'_> {
     pub fn query_or_write(&mut self) -> Result<Syntax> {
         use ast::SetExpr::{Delete, Insert, Merge, Update};
         let is_query = |query: &ast::Query| !matches!(*query.body, Insert(_) | Update(_) | Delete(_) | Merge(_));
-        if let Some(query) = self.attempt(|reader| Ok(reader.query().ok().filter(|query| is_query(query))))? {
+        let only_reads = |query: &ast::Query| {
+            is_query(query) && query.with.iter().flat_map(|with| &with.cte_tables).all(|cte| is_query(&cte.query))
+        };
+        if let Some(query) = self.attempt(|reader| Ok(reader.query().ok().filter(|query| only_reads(query))))? {
             return Ok(Syntax::Query(query));
         }
-        let with = self.attempt(|reader| {
-            Ok(reader.eat("with").then(|| reader.with()).transpose()?.filter(|_| reader.at_any(WRITES)))
-        })?;
-        if with.is_some() { self.write(with) } else { self.query().map(Syntax::Query) }
+        self.attempt(Self::with_and_writes)?.map_or_else(|| self.query().map(Syntax::Query), Ok)
     }
 
     pub fn write(&mut self, with: Option<ast::With>) -> Result<Syntax> {
@@ -82,11 +79,6 @@ impl Reader<'_> {
 
     pub fn returning(&mut self) -> Result<Vec<ast::SelectItem>> {
         if self.eat("returning") { self.list(Self::select_item) } else { Ok(Vec::new()) }
-    }
-
-    fn with(&mut self) -> Result<ast::With> {
-        let recursive = self.eat("recursive");
-        Ok(ast::With { with_token: AttachedToken::empty(), recursive, cte_tables: self.list(Self::cte)? })
     }
 
     pub fn assignments(&mut self) -> Result<Assignments> {

@@ -45,7 +45,8 @@ fn nth(tokens: &[TokenWithSpan], at: usize) -> &Token {
 }
 
 fn starts_join(after: &[TokenWithSpan]) -> bool {
-    let mut rest = after.iter().take(3).skip_while(|it| is_any(&it.token, &["inner", "left", "right", "full", "outer"]));
+    let mut rest =
+        after.iter().take(3).skip_while(|it| is_any(&it.token, &["inner", "left", "right", "full", "outer"]));
     rest.next().is_some_and(|it| is_any(&it.token, &["join"]))
 }
 

@@ -20,7 +20,8 @@ const OTHER_STATEMENTS: &[&str] = &[
 ];
 
 /// In PostgreSQL these all mean the same.
-pub const TEMPORARY: &[&str] = &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
+pub const TEMPORARY: &[&str] =
+    &["temp", "temporary", "local temp", "local temporary", "global temp", "global temporary"];
 
 const BOOKMARK: &[&str] =
     &["create or replace bookmark", "drop bookmark if exists", "create bookmark", "drop bookmark"];
@@ -75,6 +76,8 @@ impl Reader<'_> {
         } else if let Some(syntax) = self.materialized_command()? {
             Ok(syntax)
         } else if let Some(syntax) = self.sequence_command()? {
+            Ok(syntax)
+        } else if let Some(syntax) = self.function_command()? {
             Ok(syntax)
         } else if let Some(syntax) = self.type_command()? {
             Ok(syntax)
@@ -170,6 +173,7 @@ impl Reader<'_> {
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
             | Syntax::History(_)
+            | Syntax::Function(_)
             | Syntax::ResourceGroup(_)
             | Syntax::Sequence(_)
             | Syntax::Partition(_)
@@ -179,6 +183,7 @@ impl Reader<'_> {
             | Syntax::User(_) => {
                 Err(Error::new(SqlState::SYNTAX_ERROR, "only a statement that runs a query can be explained"))
             }
+            Syntax::Chain(_) => Err(Error::unsupported("EXPLAIN of a statement with a write in its WITH")),
             statement => Ok(Syntax::Explain { analyze, statement: Box::new(statement) }),
         }
     }

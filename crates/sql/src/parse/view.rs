@@ -85,7 +85,7 @@ impl Reader<'_> {
     }
 
     /// `schema.name (columns) AS meant`, or `name IN schema (columns) AS meant` if the text leaves the schema out.
-    fn listed_source(&mut self) -> Result<ListedSource> {
+    pub fn listed_source(&mut self) -> Result<ListedSource> {
         let Name { schema, name, .. } = self.name()?;
         let is_qualified = schema.is_some();
         let schema = schema.map_or_else(|| self.expect("in").and_then(|()| self.word()), Ok)?;

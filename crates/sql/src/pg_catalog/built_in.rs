@@ -137,7 +137,13 @@ pub fn fill(table: &str, rows: &mut Rows) -> Result<()> {
         "pg_proc" => {
             return FUNCTIONS.iter().zip(1_u32..).try_for_each(|(it, oid)| {
                 let (volatility, types) = (if it.is_volatile { 'v' } else { 's' }, it.parameters.iter().join(" "));
-                rows.add(&[&oid, &it.name, &it.is_strict, &volatility, &it.parameters.len(), &it.result, &types])
+                let (count, none) = (it.parameters.len(), super::rows::NO_VALUE);
+                #[rustfmt::skip]
+                let added = rows.add(&[
+                    &oid, &it.name, &11, &10, &12, &1, &0, &it.is_strict, &false, &volatility, &'s', &count, &it.result,
+                    &types, &none, &"", &none,
+                ]);
+                added
             });
         }
         "pg_get_keywords()" => {

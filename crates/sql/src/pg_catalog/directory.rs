@@ -146,29 +146,31 @@ impl<'a> Directory<'a> {
                 },
             })?;
         }
-        self.wanted(|| self.schema.views(), |it| self.view_of(it)).filter(|view| view.is_plain()).try_for_each(|view| {
-            let View { name, columns, properties, .. } = &*view;
-            if let Some((table @ Table { columns, properties, .. }, _)) = &self.partition(&view) {
-                return visit(Described {
-                    oid: table_oid(table),
+        self.wanted(|| self.schema.views(), |it| self.view_of(it))
+            .filter(|view| view.is_plain() && !view.is_function())
+            .try_for_each(|view| {
+                let View { name, columns, properties, .. } = &*view;
+                if let Some((table @ Table { columns, properties, .. }, _)) = &self.partition(&view) {
+                    return visit(Described {
+                        oid: table_oid(table),
+                        name,
+                        columns,
+                        properties,
+                        table: Some(table),
+                        view: None,
+                        kind: 'r',
+                    });
+                }
+                visit(Described {
+                    oid: self.names.relations[name],
                     name,
                     columns,
                     properties,
-                    table: Some(table),
-                    view: None,
-                    kind: 'r',
-                });
-            }
-            visit(Described {
-                oid: self.names.relations[name],
-                name,
-                columns,
-                properties,
-                table: None,
-                view: Some(&view),
-                kind: 'v',
+                    table: None,
+                    view: Some(&view),
+                    kind: 'v',
+                })
             })
-        })
     }
 
     /// Those of the users, and the catalog's own.

@@ -52,8 +52,11 @@ impl Directory<'_> {
         if ["type oid", "type name", "type is visible"].contains(&map) {
             self.map_enums(map, &mut add)?;
         }
+        if map.starts_with("function ") {
+            self.map_functions(map, oid.filter(|_| map != "function oid"), &mut add)?;
+        }
         match map {
-            "type is visible" => Ok(()),
+            "type is visible" | "function is visible" | "function definition" => Ok(()),
             "relation oid" => self.all_relations().try_for_each(|(name, oid)| {
                 if last_part.flatten().is_some_and(|end| !name.name.ends_with(end)) {
                     return Ok(());

@@ -12,6 +12,7 @@ mod built_in;
 mod directory;
 mod enums;
 mod foreign_keys;
+mod functions;
 mod keys;
 mod maps;
 mod named_relations;

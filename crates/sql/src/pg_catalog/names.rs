@@ -31,6 +31,8 @@ pub struct Names {
     pub enums: Vec<TableId>,
     /// Each with its names for the keys of its parent.
     pub partitions: BTreeMap<FullName, Vec<String>>,
+    /// Those in SQL, by their OIDs.
+    pub functions: BTreeMap<u32, FullName>,
 }
 
 /// The definition that describes a relation.
@@ -76,7 +78,7 @@ impl Names {
 
     fn bytes(&self) -> usize {
         let named = self.relations.len() + self.constraints.len() + self.parts.len();
-        ENTRY_BYTES * (named + self.owners.len() + self.partitions.len())
+        ENTRY_BYTES * (named + self.owners.len() + self.partitions.len() + self.functions.len())
     }
 
     fn new(schema: &dyn Schema, parents: &Parents) -> Self {
@@ -108,8 +110,12 @@ impl Names {
                 constraints.insert((oid, name.clone()), free_oid('c', &format!("{oid}.{name}")));
             }
         }
-        let mut all_partitions = Vec::new();
+        let (mut all_partitions, mut functions) = (Vec::new(), BTreeMap::new());
         for view in schema.views().inspect(|_| model::interrupt::poll()).filter(|view| view.is_plain()) {
+            if view.is_function() {
+                functions.extend(view.id.map(|id| (oid_of_origin(id), view.name.clone())));
+                continue;
+            }
             let by_name = || free_oid('v', &format!("{}.{}", view.name.schema, view.name.name));
             let oid = view.id.map_or_else(by_name, oid_of_origin);
             relations.insert(view.name.clone(), oid);
@@ -133,6 +139,6 @@ impl Names {
             }
             partitions.insert(name, keys);
         }
-        Self { relations, constraints, parts, owners, with_parts, with_foreign_keys, enums, partitions }
+        Self { relations, constraints, parts, owners, with_parts, with_foreign_keys, enums, partitions, functions }
     }
 }

@@ -117,6 +117,7 @@ impl Directory<'_> {
                     self.dependencies_by_name(&relation, rows)?;
                     self.dependencies(relation, rows)
                 })?;
+                self.function_dependencies(rows)?;
                 self.partition_dependencies(rows)
             }
             "pg_inherits" => self.inheritance(rows),
@@ -144,6 +145,7 @@ impl Directory<'_> {
             }),
             // To PostgreSQL a view is a rule, which here has the OID of its view.
             "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
+            "pg_proc" => built_in::fill(table, rows).and_then(|()| self.sql_functions(rows)),
             "pg_enum" => self.enum_labels(rows),
             "pg_type" => built_in::fill(table, rows).and_then(|()| self.enum_types(rows)),
             "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
@@ -267,7 +269,7 @@ impl Directory<'_> {
             .iter()
             .filter_map(|it| it.table.map(oid_of_origin).or(self.names.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
-        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &PG_CLASS, read, &0, kind]))
+        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &self.class_of(*read), read, &0, kind]))
     }
 }
 

@@ -102,6 +102,7 @@ impl Object {
                 _ => ("table", table.full_name()),
             },
             Self::View(name) if snapshot.table(name).is_some() => ("materialized view", name.clone()),
+            Self::View(name) if snapshot.view(name).is_some_and(|it| it.is_function()) => ("function", name.clone()),
             Self::View(name) => ("view", name.clone()),
         };
         [text(kind), text(&name.schema), text(&name.name)]

@@ -142,7 +142,8 @@ impl DefinitionBinder<'_, '_> {
             let takes_a_type = matches!(lost.first(), Some(Needed::Type(_)));
             let others = self.views_to_test(removal, takes_a_type, sought).filter(|view| !gone.contains(&view.name));
             // Another session's temporary view cannot be found again by its name.
-            let found = |view: Arc<View>| (view.name.clone(), self.read_as(&view.name).unwrap_or_else(|| view.reference()));
+            let found =
+                |view: Arc<View>| (view.name.clone(), self.read_as(&view.name).unwrap_or_else(|| view.reference()));
             let (more, references): (Vec<_>, _) = others.filter(depends).map(found).unzip();
             more.iter().try_for_each(|name| removal.allow(name))?;
             read = references;

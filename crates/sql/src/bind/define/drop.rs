@@ -50,9 +50,9 @@ impl DefinitionBinder<'_, '_> {
         let needs_old = table.needs().any(|needed| goes(needed.origin()));
         super::refuse(&[(needs_old, "a definition that needs the table which it replaces")])?;
         let what = ("", format!("table {}", old.full_name()));
-        let mut drop = self
-            .dropping(what, vec![old], Vec::new(), Vec::new(), false)
-            .map_err(|error| error.with_hint("Drop those first, or TRUNCATE the table and INSERT in one transaction."))?;
+        let mut drop = self.dropping(what, vec![old], Vec::new(), Vec::new(), false).map_err(|error| {
+            error.with_hint("Drop those first, or TRUNCATE the table and INSERT in one transaction.")
+        })?;
         self.needs_of(&mut drop)?;
         *replaced = Some(Box::new(drop));
         Ok(create)

@@ -36,6 +36,9 @@ impl DefinitionBinder<'_, '_> {
                 vec![self.secured(name)?]
             }
             Targets::Sequences(names) => names.iter().map(|name| self.secured_sequence(name)).try_collect()?,
+            Targets::Functions(names) => {
+                names.iter().map(|name| self.function_named(name).map(|it| Secured::of_view(&it))).try_collect()?
+            }
             Targets::AllIn(kind, schemas) => self.all_in(*kind, schemas)?,
             Targets::Schemas(names) => {
                 names
@@ -119,7 +122,7 @@ impl DefinitionBinder<'_, '_> {
             .schema
             .views()
             .filter(|view| view.is_plain())
-            .map(|it| (Secured::View(it.name.clone()), it.name.clone(), it.properties.acl()));
+            .map(|it| (Secured::of_view(&it), it.name.clone(), it.properties.acl()));
         tables.chain(views).inspect(|_| interrupt::poll())
     }
 

@@ -153,7 +153,8 @@ impl DefinitionBinder<'_, '_> {
             self.add_index(&mut table, old_name(name), hint.clone())?;
         }
         self.record_needs(&mut table);
-        let mut create = Statement::CreateTable { table, if_not_exists: false, query: None, on_commit: None, replaced: None };
+        let mut create =
+            Statement::CreateTable { table, if_not_exists: false, query: None, on_commit: None, replaced: None };
         self.needs_of(&mut create)?;
         self.check_new_names(&mut create)?;
         match create {

@@ -13,6 +13,7 @@ mod drop;
 mod enums;
 mod foreign_keys;
 mod formulas;
+mod functions;
 mod grants;
 mod history;
 mod keys;
@@ -56,7 +57,8 @@ impl<'b, 'a> DefinitionBinder<'b, 'a> {
         match syntax {
             Syntax::CreateTable { name, existing, contents, layout, lifetime } => {
                 let name = self.resolver().new_table_name(name, *lifetime)?;
-                let create = self.create_table(name, *existing == Existing::Keep, contents, layout, lifetime.on_commit)?;
+                let create =
+                    self.create_table(name, *existing == Existing::Keep, contents, layout, lifetime.on_commit)?;
                 if *existing == Existing::Replace { self.in_place_of_namesake(create) } else { Ok(create) }
             }
             Syntax::CreateView(definition) => self.create_view(definition),
@@ -84,6 +86,7 @@ impl<'b, 'a> DefinitionBinder<'b, 'a> {
             Syntax::Bookmark { name, is_dropped, is_lenient } => self.set_bookmark(name, *is_dropped, *is_lenient),
             Syntax::Derived(command) => self.derived_command(command).map(Statement::Derived),
             Syntax::Policy(table, command) => self.policy_command(table, command),
+            Syntax::Function(command) => self.function_command(command),
             Syntax::History(command) => self.history_command(command),
             Syntax::Analyze(names) => {
                 let find = |resolver: &Resolver<'a>, name: &Name| {

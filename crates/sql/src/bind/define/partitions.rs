@@ -265,7 +265,8 @@ impl DefinitionBinder<'_, '_> {
             _ => self.replacing(tables, views, false).map_err(has_dependents)?,
         };
         table.origin = partition.view.id.unwrap_or_default();
-        let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None, replaced: None };
+        let create =
+            Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None, replaced: None };
         // A key that references the parent changes the parent's count.
         let recounted_parent = recounts.iter().find_map(|step| match step {
             Statement::Annotate { tables, .. } => tables.iter().find(|(old, _)| old.origin == parent.origin),

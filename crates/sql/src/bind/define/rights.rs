@@ -68,8 +68,9 @@ impl DefinitionBinder<'_, '_> {
                     .view(&view.name)
                     .filter(|_| *or_replace)
                     .inspect(|old| self.resolver().need_on_view(old, None));
-                let new = || self.acl_of_new(Kind::Table, Some(&view.name.schema), None);
-                Arc::make_mut(view).properties.acl = old.map_or_else(new, |old| old.properties.acl.clone());
+                let new = || self.acl_of_new(Secured::of_view(view).kind(), Some(&view.name.schema), None);
+                let acl = old.map_or_else(new, |old| old.properties.acl.clone());
+                Arc::make_mut(view).properties.acl = acl;
             }
             Statement::CreateSchema { .. } => self.resolver().need_on_database(Privileges::CREATE),
             Statement::AlterTable(Some(alteration)) => {
@@ -107,6 +108,7 @@ impl DefinitionBinder<'_, '_> {
             | Statement::Load(_)
             | Statement::Copy { .. }
             | Statement::Write(_)
+            | Statement::Chain(_)
             | Statement::Query { .. }
             | Statement::Drawing { .. }
             | Statement::Export { .. }

@@ -1,4 +1,4 @@
-//! CREATE VIEW.
+//! CREATE VIEW, and the body of a CREATE FUNCTION.
 
 use std::sync::{Arc, atomic::Ordering::Relaxed};
 
@@ -6,7 +6,7 @@ use expression::Environment;
 use itertools::Itertools;
 use model::{Properties, Result, SqlState, TableColumn, View, ViewSource};
 
-use super::{DefinitionBinder, fail};
+use super::{DefinitionBinder, fail, functions::Head};
 use crate::{
     Statement,
     bind::{
@@ -18,22 +18,28 @@ use crate::{
 
 impl DefinitionBinder<'_, '_> {
     pub fn create_view(&self, definition: &ViewDefinition) -> Result<Statement> {
+        self.create_view_or_function(definition, None)
+    }
+
+    /// With a head, the view is the body of that function.
+    pub fn create_view_or_function(&self, definition: &ViewDefinition, head: Option<&Head>) -> Result<Statement> {
         let qualified = self.with_qualified_constants(definition)?;
         let definition = qualified.as_ref().unwrap_or(definition);
         // A view may fail for this user, or have grown too large with those beneath it. It is restored all the same,
         // and fails its readers as it did. One that replaces none cannot be beneath itself.
         let may_outline = self.schema.is_being_restored() && !definition.or_replace;
-        self.define_view(definition, false).or_else(|error| match may_outline {
-            true => self.define_view(definition, true).or(Err(error)),
+        self.define_view(definition, head, false).or_else(|error| match may_outline {
+            true => self.define_view(definition, head, true).or(Err(error)),
             false => Err(error),
         })
     }
 
-    fn define_view(&self, definition: &ViewDefinition, is_outlining: bool) -> Result<Statement> {
+    fn define_view(&self, definition: &ViewDefinition, head: Option<&Head>, is_outlining: bool) -> Result<Statement> {
         let ViewDefinition { columns: listed, query, text, .. } = definition;
         let lifetime = Lifetime { is_temporary: definition.is_temporary, ..Lifetime::default() };
         let (name, or_replace) = (self.resolver().new_table_name(&definition.name, lifetime)?, definition.or_replace);
-        if or_replace && self.schema.view(&name).is_some_and(|old| old.properties.partition_bound.is_some()) {
+        let is_other = |old: Arc<View>| old.properties.partition_bound.is_some() || old.is_function() != head.is_some();
+        if or_replace && self.schema.view(&name).is_some_and(is_other) {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a view", name.name));
         }
         let mut binder = self.queries.apart();
@@ -45,7 +51,10 @@ impl DefinitionBinder<'_, '_> {
         // A restore makes the view as of its first day. On another, a constant such as a series up to now() may fail.
         let (now, time_zone, literal_clock) = (clock.now, clock.time_zone, Some(clock.clone()));
         binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
+        let signature = head.map(|head| head.signature.clone());
+        binder.arguments = signature.as_ref().map(|signature| binder.stand_ins_for(&name, signature));
         let mut rows = binder.query(query)?;
+        head.iter().try_for_each(|head| binder.as_result(&mut rows, &head.result))?;
         self.resolver().has_found_partitioned.set(binder.resolver.has_found_partitioned.get());
         rename_outputs(&mut rows, listed)?;
         let scales = rows.outputs.iter().map(|(_, output)| binder.scale_of(output)).collect_vec();
@@ -55,7 +64,7 @@ impl DefinitionBinder<'_, '_> {
             ty: declared_type(field.column.ty, scale),
             not_null: false,
         };
-        let columns = fields.iter().zip(scales).map(column).collect_vec();
+        let columns = head.map_or_else(|| fields.iter().zip(scales).map(column).collect(), |head| head.result.clone());
         check_unique(columns.iter().map(|column| &column.name))?;
         // Earlier builds recorded a computed numeric with its fixed scale, and a rounded time without its precision.
         let keeps = |(at, old): (usize, &TableColumn)| {
@@ -80,10 +89,12 @@ impl DefinitionBinder<'_, '_> {
         }
         let replaced = self.schema.view(&name).filter(|_| or_replace);
         let (id, comments) = replaced.map(|old| (old.id, old.properties.comments.clone())).unwrap_or_default();
-        let properties = Properties { comments, ..Default::default() };
+        let properties = Properties { comments, signature, ..Default::default() };
         let mut view = View { id, name, sql, columns, sources, written, properties };
         if self.schema.records_needs() {
-            view.properties.needs = &self.types_of_query(&view.columns, query) | &binder.notes.grouped_keys;
+            let parameters = head.map_or(&[][..], |head| &head.signature.parameters);
+            view.properties.needs =
+                &self.types_of_query(&[&view.columns, parameters].concat(), query) | &binder.notes.grouped_keys;
         }
         // In a backup, a name in the text may stand for a view that has been renamed, and has no id here.
         for listed in &definition.sources {

@@ -40,14 +40,11 @@ pub fn definition(view: &Arc<View>, schema: &dyn Schema, environment: &Environme
         let _ = parse(&view.sql)?[0].query().map(|query| query.visit(&mut uses));
         binder.notes.respellings = Some(Respellings::default());
         binder.view(view.clone())?;
-        let Respellings { by_subqueries, by_aliases, has_whole_row, implies_columns } = binder.notes.respellings.unwrap_or_default();
+        let Respellings { by_subqueries, by_aliases, has_whole_row, implies_columns } =
+            binder.notes.respellings.unwrap_or_default();
         // A subquery has no primary key to group by, and cannot be sampled.
         let needs_tables = has_whole_row || uses.has_sample || !binder.notes.grouped_keys.is_empty();
-        let mut respellings = if needs_tables && !implies_columns {
-            by_aliases
-        } else {
-            by_subqueries
-        };
+        let mut respellings = if needs_tables && !implies_columns { by_aliases } else { by_subqueries };
         for keyword in uses.short_selects {
             match respellings.iter_mut().find(|(span, _)| *span == keyword) {
                 Some((_, list)) => *list = format!("SELECT{list}FROM"),

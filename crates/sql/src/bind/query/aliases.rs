@@ -16,6 +16,9 @@ pub struct Alias {
 impl QueryBinder<'_> {
     /// For a name that no column has, as `error` says.
     pub fn in_place_of_column(&mut self, parts: &[String], error: Error) -> Result<Expr> {
+        if let Some(argument) = self.argument_named(parts, &error) {
+            return Ok(argument);
+        }
         let ([name], SqlState::UNDEFINED_COLUMN) = (parts, error.state) else { return Err(error) };
         let at = match self.block().aliases.iter().positions(|alias| alias.name == *name).collect_vec()[..] {
             [] => return Err(error),
@@ -44,9 +47,12 @@ impl QueryBinder<'_> {
     pub fn end_aliases(&mut self, outputs: &mut [(String, Expr)]) -> Result<()> {
         let aliases = std::mem::take(&mut self.block().aliases);
         let of_windows = aliases.iter().any(|alias| self.reads_window(&alias.value));
-        let mut aggregated = self.blocks.last().into_iter().flat_map(|block| &block.aggregates).flat_map(|part| {
-            part.request.args.iter().chain(part.request.order.iter().map(|key| &key.expr))
-        });
+        let mut aggregated = self
+            .blocks
+            .last()
+            .into_iter()
+            .flat_map(|block| &block.aggregates)
+            .flat_map(|part| part.request.args.iter().chain(part.request.order.iter().map(|key| &key.expr)));
         if of_windows && aggregated.any(|arg| self.reads_window(arg)) {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }

@@ -20,9 +20,17 @@ use crate::{
 impl QueryBinder<'_> {
     /// In `FROM t ASOF JOIN u`, PostgreSQL takes the word for the alias of `t`, and so has the parser. This gives the table
     /// without it, if `next` names that table as it could not under an alias.
-    pub fn before_asof(&self, factor: &ast::TableFactor, next: &ast::Join, others: &Scope) -> Result<Option<ast::TableFactor>> {
-        let is_asof = |it: &ast::TableAlias| !it.explicit && it.columns.is_empty() && it.name.quote_style.is_none() && identifier(&it.name) == "asof";
-        let Some(Some(constraint)) = kind_of(next).map(|it| it.1).filter(|_| alias_of(factor).is_some_and(is_asof)) else {
+    pub fn before_asof(
+        &self,
+        factor: &ast::TableFactor,
+        next: &ast::Join,
+        others: &Scope,
+    ) -> Result<Option<ast::TableFactor>> {
+        let is_asof = |it: &ast::TableAlias| {
+            !it.explicit && it.columns.is_empty() && it.name.quote_style.is_none() && identifier(&it.name) == "asof"
+        };
+        let Some(Some(constraint)) = kind_of(next).map(|it| it.1).filter(|_| alias_of(factor).is_some_and(is_asof))
+        else {
             return Ok(None);
         };
         let (mut qualifiers, mut may_be_asof) = (Vec::new(), matches!(constraint, JoinConstraint::Using(_)));
@@ -70,10 +78,15 @@ impl QueryBinder<'_> {
         for part in Expr::all(std::mem::take(on)).conjuncts() {
             let is_plain = self.placeholders(&part).is_empty() && !expression::is_volatile(&part);
             let is_of = |value: &Expr, own, other| tree::reads(value, own) && !tree::reads(value, other);
-            let are_sides = |ours, theirs| is_plain && is_of(ours, &of_left, &of_right) && is_of(theirs, &of_right, &of_left);
+            let are_sides =
+                |ours, theirs| is_plain && is_of(ours, &of_left, &of_right) && is_of(theirs, &of_right, &of_left);
             let (ours, comparison, theirs) = match &part {
-                Expr::Call { function: Function::Compare(it), args, .. } if are_sides(&args[0], &args[1]) => (&args[0], *it, &args[1]),
-                Expr::Call { function: Function::Compare(it), args, .. } if are_sides(&args[1], &args[0]) => (&args[1], it.mirrored(), &args[0]),
+                Expr::Call { function: Function::Compare(it), args, .. } if are_sides(&args[0], &args[1]) => {
+                    (&args[0], *it, &args[1])
+                }
+                Expr::Call { function: Function::Compare(it), args, .. } if are_sides(&args[1], &args[0]) => {
+                    (&args[1], it.mirrored(), &args[0])
+                }
                 _ => return Err(other_condition()),
             };
             let theirs = self.builder.compute(&mut right.plan, [theirs.clone()])[0];
@@ -95,7 +108,8 @@ impl QueryBinder<'_> {
         let next = self.builder.names.column(format!("lead({})", self.builder.names.of(time)), time.ty);
         let frame = Frame { start: Bound::Unbounded, end: Bound::Groups(0) };
         let calls = vec![WindowCall { function: WindowFunction::Shift(1), args: vec![time], frame, output: next }];
-        let window = Window { partition: tree::unique(keys), peer_keys: 1, order: right.order.breaking_ties_of(&[key]), calls };
+        let window =
+            Window { partition: tree::unique(keys), peer_keys: 1, order: right.order.breaking_ties_of(&[key]), calls };
         right.plan = Logical::Window { input: Box::new(tree::take(&mut right.plan)), window };
         conditions.push(tree::any([ours.compare(ends, next.into()), tree::is_null(next.into())]));
         *on = conditions;

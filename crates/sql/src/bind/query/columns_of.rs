@@ -55,7 +55,7 @@ impl QueryBinder<'_> {
             [name, Expr::Literal(Value::Text(kind), _)] => {
                 self.definition_of_kind(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
             }
-            _ => match self.described("shardline.definition_of", args)? {
+            _ => match self.relation_or_function(&self.name_given("shardline.definition_of", args)?) {
                 Some((_, Named::Table(table))) => {
                     Some(self.with_foreign_keys(crate::table_definition(&table, self.schema), &table))
                 }
@@ -65,6 +65,11 @@ impl QueryBinder<'_> {
         };
         let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
         Ok(self.description(label, &[("statement", Type::Text)], rows))
+    }
+
+    /// A function goes by its stored name here.
+    fn relation_or_function(&self, name: &Name) -> Option<(FullName, Named)> {
+        self.resolver.look_up(name).or_else(|| self.resolver.look_up_function(name))
     }
 
     fn with_foreign_keys(&self, definition: String, table: &model::Table) -> String {
@@ -83,7 +88,7 @@ impl QueryBinder<'_> {
         let Some(roles) = self.schema.roles() else { return Ok(None) };
         let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
         Ok(match kind {
-            "rights" => self.resolver.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
+            "rights" => self.relation_or_function(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
                 let grants = relation_rights(&crate::quote_full_name(&full), &named.properties(), roles);
                 let policies = match named {
                     Named::Table(table) => [sequence_grants(&table, roles), policies(&table, roles)].concat(),

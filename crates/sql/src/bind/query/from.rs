@@ -14,6 +14,7 @@ use super::{
     refuse,
     row_order::RowOrder,
     scope::{Clause, Field, Scope},
+    sql_functions::is_no_built_in,
 };
 use crate::{
     bind::resolve::Named,
@@ -114,8 +115,9 @@ impl QueryBinder<'_> {
     fn named_relation(&mut self, written: &ast::ObjectName, alias: &Option<ast::TableAlias>) -> Result<Relation> {
         let name = &Name::new(written)?;
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
-        let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
-        if let Some((_, Rows { plan, outputs, order })) = cte {
+        let cte = self.ctes.iter().rposition(|(own, _)| *own == name.name && name.schema.is_none());
+        self.named_ctes.extend(cte);
+        if let Some((_, Rows { plan, outputs, order })) = cte.map(|at| &self.ctes[at]) {
             let (plan, renaming) = self.builder.copy(plan)?;
             let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
             let order = order.renamed(&renaming);
@@ -204,7 +206,12 @@ impl QueryBinder<'_> {
         let describes = written.schema.as_deref() == Some("shardline")
             && ["columns_of", "definition_of", "objects", "added_rows", "deleted_rows"]
                 .contains(&written.name.as_str());
-        let name = if describes { written.name } else { built_in(name)? };
+        let called = name;
+        if !describes && let Err(error) = built_in(name) {
+            let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
+            return self.rows_of_sql_function(called, args, with_ordinality, alias)?.ok_or(error);
+        }
+        let name = written.name;
         if let Some(files) = self.files_in_from(&name, args, alias)? {
             self.note_read_as_caller();
             return refuse(&[(with_ordinality, &format!("WITH ORDINALITY of {name}"))]).map(|()| files);
@@ -237,7 +244,12 @@ impl QueryBinder<'_> {
         if is_of_records {
             self.records(&name, args, alias)
         } else {
-            self.set_function(&name, args, with_ordinality, alias)
+            match self.set_function(&name, args.clone(), with_ordinality, alias) {
+                Err(error) if is_no_built_in(&error) => {
+                    self.rows_of_sql_function(called, args, with_ordinality, alias)?.ok_or(error)
+                }
+                built_in => built_in,
+            }
         }
     }
 

@@ -80,6 +80,9 @@ impl QueryBinder<'_> {
         {
             return self.array_of_query(query);
         }
+        if built_in(&function.name).is_err() {
+            return self.qualified_call(function);
+        }
         let call = Call::new(function)?;
         let name = call.name.as_str();
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
@@ -116,7 +119,7 @@ impl QueryBinder<'_> {
             }
             EXPAND_ARRAY => self.expand_array(args),
             "row_to_json" if matches!(call.args[..], [row] if self.is_row(row)) => self.call("to_json", args),
-            _ => self.scalar_function(name, args),
+            _ => self.built_in_or_sql_function(&function.name, args),
         }
     }
 
@@ -155,7 +158,7 @@ fn catalog_type(expr: &ast::Expr) -> Option<&'static str> {
     }
 }
 
-/// The name of one of PostgreSQL's own functions, which are the only ones that there are.
+/// The name of one of PostgreSQL's own functions. Any other is a function in SQL.
 pub fn built_in(name: &ast::ObjectName) -> Result<String> {
     match Name::new(name)? {
         Name { database: None, schema, name } if schema.as_ref().is_none_or(|schema| schema == "pg_catalog") => {

@@ -112,7 +112,8 @@ impl QueryBinder<'_> {
     /// What GROUP BY ALL stands for: the position of each output that reads the input, but no aggregate or window function.
     pub fn keys_of_all(&self, outputs: &[(String, Expr)]) -> Vec<ast::Expr> {
         let block = self.blocks.last().expect("a SELECT has a block");
-        let (aggregates, windows) = (block.aggregates.iter().map(|it| it.output), block.windows.iter().map(|it| it.output));
+        let (aggregates, windows) =
+            (block.aggregates.iter().map(|it| it.output), block.windows.iter().map(|it| it.output));
         let computed: Columns = aggregates.chain(windows).chain(block.groupings.iter().map(|it| it.0)).collect();
         let is_key = |(_, output): &(String, Expr)| {
             let read = self.reads(output);

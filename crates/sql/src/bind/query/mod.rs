@@ -38,6 +38,7 @@ mod policies;
 mod reads;
 mod recursion;
 mod respellings;
+mod returned;
 mod row_order;
 mod sample;
 mod scope;
@@ -45,6 +46,7 @@ mod select;
 mod series;
 mod set_functions;
 mod set_operation;
+mod sql_functions;
 mod star;
 mod steps;
 mod stored_types;
@@ -73,6 +75,7 @@ use model::{Column, Expr, Result, Table, Type, dependencies::Needed, logical::Lo
 pub use naming::column_name;
 pub use output::rename_outputs;
 pub use respellings::{Respelling, Respellings, still_serves};
+pub use returned::returned_in;
 pub use scope::{Clause, Field, Scope};
 pub use steps::Returned;
 pub use stored_types::declared_type;
@@ -96,6 +99,10 @@ pub struct QueryBinder<'a> {
     blocks: Vec<scope::Block>,
     /// The WITH queries that are visible, outermost first.
     ctes: Vec<(String, Rows)>,
+    /// The position in `ctes` of each one that the text has named so far.
+    pub named_ctes: Vec<usize>,
+    /// Those of the function whose body is being bound.
+    pub arguments: Option<sql_functions::Arguments>,
     /// The columns and aggregates that the text has named so far, in its order and as often as it does.
     mentions: Vec<Column>,
     /// Tables with the columns that it takes SELECT to name, as for the table that a statement changes.
@@ -148,6 +155,8 @@ impl<'a> QueryBinder<'a> {
             draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
+            named_ctes: Vec::new(),
+            arguments: None,
             mentions: Vec::new(),
             unread: Vec::new(),
             names_written_column: false,
@@ -169,6 +178,10 @@ impl<'a> QueryBinder<'a> {
 
     pub fn parameter_types(&self) -> Result<Vec<Type>> {
         self.parameters.types()
+    }
+
+    pub fn parameter_types_so_far(&self) -> Vec<Option<Type>> {
+        self.parameters.types_so_far()
     }
 
     pub fn reads_catalog(&self) -> bool {

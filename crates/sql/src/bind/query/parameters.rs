@@ -25,6 +25,8 @@ pub struct Inference<'a> {
     stand_ins: HashMap<Column, usize>,
     /// The stand-ins that have told their types.
     answered: Columns,
+    /// Whether the body of a function is bound without a call, and so with NULL for each argument.
+    pub lacks_arguments: bool,
 }
 
 impl<'a> QueryBinder<'a> {
@@ -49,12 +51,12 @@ impl<'a> Inference<'a> {
             Parameters::Values(values) => values.iter().map(|(_, ty)| Some(*ty)).collect(),
             Parameters::Batch(batch) => return Self { batch, ..Self::new(Parameters::NONE) },
         };
-        Self { given, batch: &[], types, stand_ins: HashMap::new(), answered: Columns::new() }
+        Self { given, batch: &[], types, stand_ins: HashMap::new(), answered: Columns::new(), lacks_arguments: false }
     }
 
     /// Whether the values are still to come, so that nothing may be concluded from a NULL.
     pub fn describing(&self) -> bool {
-        matches!(self.given, Parameters::Declared(_)) && !self.types.is_empty()
+        matches!(self.given, Parameters::Declared(_)) && !self.types.is_empty() || self.lacks_arguments
     }
 
     /// If not, the statement is only being described.
@@ -82,6 +84,12 @@ impl<'a> Inference<'a> {
             }
             Some(tree::null(*ty))
         })
+    }
+
+    /// As far as they are known, for the next part of the statement.
+    pub fn types_so_far(&self) -> Vec<Option<Type>> {
+        let is_used = |at| self.stand_ins.values().any(|used| *used == at);
+        self.types.iter().enumerate().map(|(at, ty)| ty.or_else(|| is_used(at).then_some(Type::Text))).collect()
     }
 
     pub fn types(&self) -> Result<Vec<Type>> {
@@ -168,6 +176,9 @@ impl QueryBinder<'_> {
         let at = number.checked_sub(1).filter(|at| *at < MAX_PARAMETERS).ok_or_else(missing)?;
         if let Some(arguments) = self.catalog.arguments.last() {
             return arguments.get(at).cloned().ok_or_else(missing);
+        }
+        if let Some(arguments) = &self.arguments {
+            return arguments.numbered(at).ok_or_else(missing);
         }
         let Inference { given, types, stand_ins, .. } = &mut self.parameters;
         if let Parameters::Values(values) = given {

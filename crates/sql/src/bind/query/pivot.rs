@@ -56,8 +56,12 @@ impl QueryBinder<'_> {
             let keys = fields.into_iter().filter(|field| !named.contains(&field.column));
             let keys = keys.map(|field| (field.name, Expr::from(field.column))).collect_vec();
             keys.iter().try_for_each(|(_, key)| expression::require_order(key.ty()))?;
-            let mut grouped = binder.group(&mut plan, GroupBy::of(keys.iter().map(|it| it.1.clone()).collect()), &order)?;
-            keys.into_iter().chain(cells).map(|(name, value)| Ok((name, binder.regroup(&value, &mut grouped)?))).collect()
+            let mut grouped =
+                binder.group(&mut plan, GroupBy::of(keys.iter().map(|it| it.1.clone()).collect()), &order)?;
+            keys.into_iter()
+                .chain(cells)
+                .map(|(name, value)| Ok((name, binder.regroup(&value, &mut grouped)?)))
+                .collect()
         })?;
         self.relation(Rows { plan, outputs, order: RowOrder::default() }, "pivot", alias)
     }
@@ -73,7 +77,9 @@ fn filtered(call: &ast::Expr, columns: &[ast::Expr], value: &ast::Expr) -> Resul
     if values.len() != columns.len() {
         return fail(SqlState::SYNTAX_ERROR, format!("{value} in PIVOT must have one value for each column after FOR"));
     }
-    let has = |(column, value): (&ast::Expr, &ast::Expr)| ast::Expr::IsNotDistinctFrom(column.clone().into(), value.clone().into());
+    let has = |(column, value): (&ast::Expr, &ast::Expr)| {
+        ast::Expr::IsNotDistinctFrom(column.clone().into(), value.clone().into())
+    };
     let both = |left, right| ast::Expr::BinaryOp { left, op: ast::BinaryOperator::And, right }.into();
     call.filter = columns.iter().zip(values).map(has).map(Box::new).chain(call.filter.take()).tree_reduce(both);
     let bytes = call.to_string().len();

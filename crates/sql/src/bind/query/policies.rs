@@ -82,7 +82,8 @@ impl QueryBinder<'_> {
         else {
             return Ok(());
         };
-        let owner = self.resolver.open_views.last().map(|above| identity.actor.other(self.resolver.owners_of(above).1));
+        let acting = self.resolver.acting_for(self.resolver.open_views.last());
+        let owner = acting.map(|above| identity.actor.other(self.resolver.owners_of(above).1));
         let closes = |view: &View, parent: &Table| {
             let own = view.properties.row_security.as_ref().map(|_| as_table(view));
             own.is_some_and(|own| {

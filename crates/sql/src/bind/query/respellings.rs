@@ -2,7 +2,7 @@
 
 use expression::Environment;
 use itertools::Itertools;
-use model::{Expr, FullName, ViewSource};
+use model::{Expr, FullName, View, ViewSource};
 use sqlparser::{
     ast::{self, Spanned},
     tokenizer::Span,
@@ -83,6 +83,14 @@ impl QueryBinder<'_> {
             }
         }
         by_aliases.push((written.span(), table));
+    }
+
+    /// For each call of a function in SQL.
+    pub fn respell_call(&mut self, written: &ast::ObjectName, function: &View) {
+        let name = format!("{}.{}", quote_name(&function.name.schema), quote_name(function.function_name()));
+        for all in self.own_respellings().into_iter().flat_map(|it| [&mut it.by_subqueries, &mut it.by_aliases]) {
+            all.push((written.span(), name.clone()));
+        }
     }
 
     /// For each `*` of a select list, with what it stands for.

@@ -23,6 +23,8 @@ pub struct Block {
     /// The keys of its windows. Each is evaluated once, however many calls are ordered or partitioned by it.
     pub window_keys: Vec<(ast::Expr, Expr)>,
     pub sets: Sets,
+    /// As `subqueries`, for the calls of functions that have become one.
+    pub calls: Vec<((model::FullName, Vec<Expr>), Expr)>,
     /// Present only while the select list and QUALIFY are bound.
     pub aliases: Vec<Alias>,
     /// Present only under grouping sets, and filled only in a statement that has parameters.
@@ -147,6 +149,7 @@ impl QueryBinder<'_> {
             subqueries: Vec::new(),
             window_keys: Vec::new(),
             sets: Sets::default(),
+            calls: Vec::new(),
             aliases: Vec::new(),
             origins: None,
         });

@@ -48,7 +48,8 @@ impl QueryBinder<'_> {
         select: &ast::Select,
         order_by: &[ast::OrderByExpr],
     ) -> Result<Rows> {
-        let written = if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by { Some(&keys[..]) } else { None };
+        let written =
+            if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by { Some(&keys[..]) } else { None };
         self.block().origins = written.is_some_and(has_sets).then(Default::default);
         // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
         self.name_windows(&select.named_window)?;

@@ -11,7 +11,11 @@ use super::{
 use crate::parse::identifier;
 
 impl QueryBinder<'_> {
-    pub fn star(&mut self, mut fields: Vec<Field>, options: &ast::WildcardAdditionalOptions) -> Result<Vec<(String, Expr)>> {
+    pub fn star(
+        &mut self,
+        mut fields: Vec<Field>,
+        options: &ast::WildcardAdditionalOptions,
+    ) -> Result<Vec<(String, Expr)>> {
         let ast::WildcardAdditionalOptions {
             wildcard_token: _,
             opt_ilike,

@@ -6,7 +6,7 @@ use expression::{LiteralClock, TimeZone};
 use itertools::Itertools;
 use model::{Error, Result, SqlState, View, ViewClock};
 
-use super::{QueryBinder, Rows, fail};
+use super::{QueryBinder, Rows, fail, sql_functions::Arguments};
 use crate::parse::{Syntax, parse};
 
 impl QueryBinder<'_> {
@@ -30,10 +30,24 @@ impl QueryBinder<'_> {
         view: Arc<View>,
         bind: impl FnOnce(&mut Self, &sqlparser::ast::Query) -> Result<T>,
     ) -> Result<T> {
-        let name = &view.name;
+        let arguments = view.properties.signature.as_ref().map(|signature| self.stand_ins_for(&view.name, signature));
+        self.within_stored(view, arguments, bind)
+    }
+
+    /// With `arguments`, the view is a function.
+    pub fn within_stored<T>(
+        &mut self,
+        view: Arc<View>,
+        arguments: Option<Arguments>,
+        bind: impl FnOnce(&mut Self, &sqlparser::ast::Query) -> Result<T>,
+    ) -> Result<T> {
+        let (name, kind) = (&view.name, if view.is_function() { "function" } else { "view" });
         let defined = self.resolver.defined_view.iter().map(|(name, _)| name);
         if self.resolver.open_views.iter().map(|open| &open.name).chain(defined).contains(name) {
-            return fail(SqlState::INVALID_OBJECT_DEFINITION, format!("view \"{name}\" is defined in terms of itself"));
+            return fail(
+                SqlState::INVALID_OBJECT_DEFINITION,
+                format!("{kind} \"{name}\" is defined in terms of itself"),
+            );
         }
         let sql = self.resolver.query_of(&view)?;
         self.write_out(crate::memory_needed(&sql) / crate::limits::BYTES_PER_WRITTEN_OUT_BYTE)?;
@@ -48,7 +62,10 @@ impl QueryBinder<'_> {
         let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
         self.resolver.open_views.push(view);
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
+        let (callers, named) = (std::mem::replace(&mut self.arguments, arguments), self.named_ctes.len());
         let rows = bind(self, query);
+        self.arguments = callers;
+        self.named_ctes.truncate(named);
         (self.blocks, self.ctes) = outside;
         self.resolver.open_views.pop();
         self.environment.literal_clock = readers_clock;

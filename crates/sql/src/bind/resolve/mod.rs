@@ -3,6 +3,7 @@
 mod columns;
 mod enums;
 mod foreign_keys;
+mod functions;
 mod partition_bounds;
 mod partitions;
 mod past;

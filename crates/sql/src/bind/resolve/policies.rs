@@ -25,7 +25,7 @@ impl Resolver<'_> {
         }
         // A partition is only another name for its parent's rows.
         let view = self.open_views.iter().rfind(|view| view.properties.partition_bound.is_none());
-        let (owner, newest_owner) = view.map(|view| self.owners_of(view)).unzip();
+        let (owner, newest_owner) = self.acting_for(view).map(|view| self.owners_of(view)).unzip();
         let acting = |owner: Option<RoleId>| owner.map_or_else(|| own.clone(), |id| own.other(id));
         let seen =
             (newer.is_some() || owner != newest_owner).then(|| (Cow::Borrowed(table), acting(owner).among(roles)));

@@ -5,7 +5,8 @@ use std::{borrow::Cow, sync::Arc};
 use itertools::Itertools;
 use model::{
     Error, FullName, Properties, Result, SYSTEM_SCHEMAS, SqlState, Table, TableColumn, View, ViewSource,
-    dependencies::Mention, temporary::{ALIAS, is_temporary},
+    dependencies::Mention,
+    temporary::{ALIAS, is_temporary},
 };
 
 use super::{Resolver, fail};
@@ -14,6 +15,8 @@ use crate::{
     parse::{Name, RelationKind},
     pg_catalog,
 };
+
+type LookUp<R> = fn(&R, &Name) -> Option<(FullName, Named)>;
 
 pub enum Named {
     Table(Arc<Table>),
@@ -67,7 +70,8 @@ impl Named {
         };
         let own = match stored {
             Stored::Table | Stored::Partitioned | Stored::Partition => RelationKind::Table,
-            Stored::View => RelationKind::View,
+            // No name of a relation finds a function.
+            Stored::View | Stored::Function => RelationKind::View,
             Stored::Materialized => RelationKind::Materialized,
             Stored::Sequence => RelationKind::Sequence,
             Stored::Type => RelationKind::Type,
@@ -111,7 +115,8 @@ impl Resolver<'_> {
             let of_cluster = || self.schema.system_table(name).map(Named::System);
             return pg_catalog::relation(name).map(Named::Catalog).or_else(of_cluster);
         }
-        let found = self.schema.table(name).map(Named::Table).or_else(|| self.schema.view(name).map(Named::View));
+        let view = || self.schema.view(name).filter(|view| !view.is_function()).map(Named::View);
+        let found = self.schema.table(name).map(Named::Table).or_else(view);
         if matches!(&found, Some(Named::Table(table)) if table.properties.partitioned.is_some()) {
             self.has_found_partitioned.set(true);
         }
@@ -120,6 +125,10 @@ impl Resolver<'_> {
 
     /// For an item of FROM: what it is, and how this text knows it.
     pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
+        self.source_by(name, Self::look_up)
+    }
+
+    pub(super) fn source_by(&mut self, name: &Name, look_up: LookUp<Self>) -> Result<(ViewSource, Named)> {
         self.check_database(name)?;
         let is_written = |full: &FullName, is_qualified: bool| {
             // A view reads no temporary schema but its own.
@@ -146,10 +155,12 @@ impl Resolver<'_> {
             && self.find(&FullName::public(&name.name)).is_some();
         let in_public = is_in_public.then(|| Name { schema: Some(model::PUBLIC.into()), ..name.clone() });
         let meant = listed.map(|listed| &listed.meant).or(in_public.as_ref()).unwrap_or(name);
-        let (full, named) = self.look_up(meant).ok_or_else(|| no_such_relation(meant))?;
+        let (full, named) = look_up(self, meant).ok_or_else(|| no_such_relation(meant))?;
         // PostgreSQL would make the view temporary too.
         if self.defined_view.as_ref().is_some_and(|(own, _)| !is_temporary(&own.schema)) && is_temporary(&full.schema) {
-            return Err(Error::unsupported("a view that reads a temporary table").with_hint("Make the view TEMPORARY too."));
+            return Err(
+                Error::unsupported("a view that reads a temporary table").with_hint("Make the view TEMPORARY too.")
+            );
         }
         let mut source = ViewSource {
             name: full,
@@ -181,7 +192,7 @@ impl Resolver<'_> {
                     .or_else(|| self.schema.view_by_id(id).map(Named::View))
                     .inspect(|it| self.note_enums(it.columns()))
             }
-            None => self.find(&source.name),
+            None => self.find(&source.name).or_else(|| self.find_function(&source.name).map(Named::View)),
         }
     }
 

@@ -47,7 +47,11 @@ impl Resolver<'_> {
     }
 
     fn new_need(&self, object: Secured, name: &str, acl: Arc<Acl>, privileges: Option<Privileges>) -> Need {
-        let (role, newest_role) = self.open_views.last().map(|view| self.owners_of(view)).unzip();
+        let acting = match object {
+            Secured::Function(_) => self.refreshed_view(),
+            _ => self.acting_for(self.open_views.last()),
+        };
+        let (role, newest_role) = acting.map(|view| self.owners_of(view)).unzip();
         let newer_acl = self.schema.newer(&object).map(|it| it.acl).or((role != newest_role).then(|| acl.clone()));
         let newer_terms = newer_acl.map(|acl| Terms { role: newest_role, acl });
         Need { privileges, object, name: name.into(), terms: Terms { role, acl }, newer_terms, is_policed: false }
@@ -56,7 +60,7 @@ impl Resolver<'_> {
     /// In the snapshot, and in the newest catalog.
     pub fn owners_of(&self, view: &View) -> (RoleId, RoleId) {
         let rows = view.properties.materialized.and_then(|_| self.schema.table(&view.name));
-        let object = rows.map_or_else(|| Secured::View(view.name.clone()), |table| Secured::of(&table));
+        let object = rows.map_or_else(|| Secured::of_view(view), |table| Secured::of(&table));
         let owner = view.properties.acl().owner;
         (owner, self.schema.newer(&object).map_or(owner, |it| it.acl.owner))
     }
@@ -82,8 +86,8 @@ impl Resolver<'_> {
     }
 
     pub fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
-        self.need_on(Secured::View(view.name.clone()), &view.name.name, view.properties.acl(), privileges);
-        self.rely_on_usage(&Secured::View(view.name.clone()), &view.name.schema);
+        self.need_on(Secured::of_view(view), &view.name.name, view.properties.acl(), privileges);
+        self.rely_on_usage(&Secured::of_view(view), &view.name.schema);
     }
 
     pub fn need_on_schema(&self, name: &str, privileges: Option<Privileges>) {
