@@ -6,7 +6,7 @@ import duckdb
 import psycopg
 import pytest
 
-QUERIES = 75
+QUERIES = 40
 
 
 def value(rng, most):

@@ -69,7 +69,7 @@ async fn a_function_in_sql_and_a_write_in_a_with_have_only_the_callers_rights() 
         "TABLE own",
         "SELECT * INTO mine FROM hr.pay",
         "WITH gone AS (DELETE FROM hr.pay) SELECT 1",
-        "DROP FUNCTION hr.paid",
+        "DROP FUNCTION hr.paid CASCADE",
         "ALTER FUNCTION hr.paid OWNER TO ann",
         "GRANT EXECUTE ON FUNCTION hr.paid() TO ann",
     ]) {

@@ -95,7 +95,7 @@ impl Snapshot {
             }
             Change::Truncate(table) => drop(self.clear(*table)?),
             Change::CreateView { view, replace } => {
-                if view.is_plain() {
+                if view.is_plain() && !(*replace && self.has_foreign_view(&view.name)) {
                     self.claim_name(&view.name, *replace)?;
                 }
                 self.overlay.put(ObjectKey::View(view.name.clone()), Object::View(view.clone()));
@@ -106,7 +106,9 @@ impl Snapshot {
                 }
             }
             Change::DropDependent { name, .. } => self.overlay(&Change::DropView(name.clone()))?,
-            Change::DropView(name) if self.view(name).is_none() => return Err(no_such_view(name)),
+            Change::DropView(name) if self.view(name).is_none() && !self.has_foreign_view(name) => {
+                return Err(no_such_view(name));
+            }
             Change::DropView(name) => self.overlay.remove(ObjectKey::View(name.clone())),
             Change::AddSegments(segments) | Change::DeleteRows { vectors: segments, .. } => {
                 for segments in segments.chunk_by(|one, next| one.table == next.table) {
@@ -158,6 +160,11 @@ impl Snapshot {
             }
         }
         Ok(())
+    }
+
+    /// Another session's temporary view follows what it reads, although no statement here can name it.
+    fn has_foreign_view(&self, name: &FullName) -> bool {
+        self.is_of_another_session(&name.schema) && self.read(|objects| objects.view(name)).is_some()
     }
 
     fn claim_name(&self, name: &FullName, replace_view: bool) -> Result<()> {

@@ -11,7 +11,7 @@ use model::{
 };
 use sqlparser::ast::{self, JoinConstraint};
 
-use super::{QueryBinder, fail, from::Relation, join::kind_of, refuse, scope::Scope};
+use super::{QueryBinder, expr::unnested, fail, from::Relation, join::kind_of, refuse, scope::Scope};
 use crate::{
     lower::tree,
     parse::{Name, identifier},
@@ -36,14 +36,12 @@ impl QueryBinder<'_> {
         let (mut qualifiers, mut may_be_asof) = (Vec::new(), matches!(constraint, JoinConstraint::Using(_)));
         if let JoinConstraint::On(condition) = constraint {
             let _: ControlFlow<()> = ast::visit_expressions(condition, |part| {
-                use ast::BinaryOperator::{Gt, GtEq, Lt, LtEq};
-                match part {
-                    ast::Expr::CompoundIdentifier(parts) => qualifiers.extend(parts.iter().nth_back(1).map(identifier)),
-                    ast::Expr::BinaryOp { op: Gt | GtEq | Lt | LtEq, .. } => may_be_asof = true,
-                    _ => {}
+                if let ast::Expr::CompoundIdentifier(parts) = part {
+                    qualifiers.extend(parts.iter().nth_back(1).map(identifier));
                 }
                 ControlFlow::Continue(())
             });
+            may_be_asof = has_inequality(condition);
             let has_query = ast::visit_relations(condition, |_| ControlFlow::Break(())).is_break();
             qualifiers.retain(|name| !has_query || name == "asof");
         }
@@ -114,6 +112,14 @@ impl QueryBinder<'_> {
         conditions.push(tree::any([ours.compare(ends, next.into()), tree::is_null(next.into())]));
         *on = conditions;
         Ok(())
+    }
+}
+
+fn has_inequality(condition: &ast::Expr) -> bool {
+    use ast::BinaryOperator::{And, Gt, GtEq, Lt, LtEq};
+    match unnested(condition) {
+        ast::Expr::BinaryOp { left, op: And, right } => has_inequality(left) || has_inequality(right),
+        other => matches!(other, ast::Expr::BinaryOp { op: Gt | GtEq | Lt | LtEq, .. }),
     }
 }
 

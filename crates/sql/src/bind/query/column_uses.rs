@@ -29,6 +29,13 @@ impl QueryBinder<'_> {
         }
     }
 
+    /// For columns that must exist, although their values are not read.
+    pub fn note_dependence(&mut self, mut columns: impl Iterator<Item = Column>) {
+        if let Some(uses) = &mut self.notes.column_uses {
+            uses.is_used |= columns.any(|column| uses.scanned.contains(&column));
+        }
+    }
+
     /// Whether the text has used the column of its `ColumnUses`.
     pub fn has_used_column(&mut self) -> bool {
         let named = std::mem::take(&mut self.mentions);

@@ -29,7 +29,7 @@ impl QueryBinder<'_> {
         refuse(&[(has_other, "another dialect's clause after *")])?;
         if opt_exclude.is_some() || opt_replace.is_some() {
             // The text names them, so a view depends on those that it leaves out too.
-            self.note_use(fields.iter().map(|field| field.column));
+            self.note_dependence(fields.iter().map(|field| field.column));
             self.note_implied_columns();
         }
         let excluded = match opt_exclude {
