@@ -1,4 +1,4 @@
-"""Compares joins, groups and windows over large tables with DuckDB's. See docs/fuzzing.md."""
+"""Compares joins, groups and windows over large tables with DuckDB's. See crates/fuzzer/README.md."""
 
 import argparse
 import itertools

@@ -1,4 +1,4 @@
-"""Compares answers from derived tables with PostgreSQL's, while their base tables change. See docs/fuzzing.md."""
+"""Compares answers from derived tables with PostgreSQL's, while their base tables change. See crates/fuzzer."""
 
 import argparse
 import itertools

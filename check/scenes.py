@@ -1,6 +1,6 @@
 """Records small commits, rights, crowds and files in locations while nodes fail, and judges the record.
 
-It starts a cluster of its own. See docs/promises.md.
+It starts a cluster of its own. See promises.md.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Checks records against the promises in docs/promises.md: verify.py DIRECTORY... Exits with 1 if one is broken."""
+"""Checks records against the promises in promises.md: verify.py DIRECTORY... Exits with 1 if one is broken."""
 
 import itertools
 import sys

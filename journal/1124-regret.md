@@ -3,7 +3,7 @@
 ## The problem
 
 Larkspur's plans are good, but the planner was tuned on them. Single untuned joins have taken many times the CPU or the bytes of another plan. Nothing said how often, or whether a change to the planner helps in general.
-[docs/regret.md](../docs/regret.md) describes the method that came of this.
+[crates/regret/README.md](../crates/regret/README.md) describes the method that came of this.
 
 ## Choices
 

@@ -1,6 +1,6 @@
 # Earlier runs on many machines
 
-The whole record behind [the page on scaling](../docs/scaling.md), with the commit of each run and the runs that failed.
+The whole record behind [the page on scaling](3321-figures-of-earlier-releases.md#scaling), with the commit of each run and the runs that failed.
 
 The machines were virtual, with 2 cores each and about 2 ms between them; their processors differ by up to a factor of two. Every figure is from a single run.
 Their traffic goes through tunnels that use the same two cores. Unless a commit is named, the code was `2a9d9db` with the six commits that end in `c20edbf`.

@@ -7,7 +7,7 @@ were written from the documents and share no code with the changes' own tests. E
 
 | Subject | Method | Outcome |
 |---|---|---|
-| Snapshots, commits and memory | Clients recorded 47,724 requests under 65 overlapping faults, on 5 to 8 nodes of 128 MiB. The record was judged by [the promises](../docs/promises.md), but not by those about time | No wrong row and no lost write. At most 66 MiB |
+| Snapshots, commits and memory | Clients recorded 47,724 requests under 65 overlapping faults, on 5 to 8 nodes of 128 MiB. The record was judged by [the promises](../check/promises.md), but not by those about time | No wrong row and no lost write. At most 66 MiB |
 | Shared syncs | Writers ran on every node while `strace` made `fsync` or `linkat` fail, lag or hang. Then all nodes lost power, and the segments of two nodes of five, or one of three, were deleted | Every confirmed write was whole |
 | Drains ([1020](1020-no-copy-goes-while-a-file-is-unaccounted-for.md)) | The leaving node had the only sound copy of some files, and 11 to 18 of those were hidden for two minutes, while nodes were added and killed | In 4 of 4 runs the drain waited, and ended 42 to 44 s after the files were back. b0da9c4 lost rows in its one run |
 | `ALTER TABLE` beside writers | 748 overlapping pairs of statements on two nodes. The result had to be what PostgreSQL makes of those that committed, in some order | All agreed. Both committed in 74 |

@@ -40,7 +40,7 @@ The counts are sound, and the times are rough.
 
 **The decision.** Inlining. 65 rows reach nearly every node, so the logs make each commit wait for the slowest disk of the cluster, and then for Raft as well. They would also need their own repair,
 moves and splits. They win on bytes, by about two to one with the feed, and would win overall once the leader's network is the limit. Larger writes therefore stay files
-([the bounds](../docs/commits.md)).
+([the bounds](../docs/transactions.md#small-commits)).
 
 **What it gave.** [1383](1383-what-a-small-commit-costs.md) has the figures of the whole system.
 

@@ -25,7 +25,7 @@ On 64 machines with nodes of 1 GiB, where nothing had spilled, changes 1 to 3, w
 - **That it could be made several times cheaper this way.** It is about 1.6 times. Text is still a third of the profile and decoding a fifth, in many small parts. The new digits
   moved the time from `itoa` and `memmove` into their callers, and saved less than those had cost. The changes were not measured apart.
 - **That the coordinator's CPU was the wait on real machines.** A client on the coordinator's own machine had the same rows in 0.37 s, and one across the network in 0.98.
-  The rest is the text on the client's link, which the protocol decides. [Flight](../docs/flight.md) or `shardline export` are the ways around that.
+  The rest is the text on the client's link, which the protocol decides. [Flight](../docs/clients.md#arrow-flight-sql) or `shardline export` are the ways around that.
 
 ## Only reasoned about
 | Option | Why not |

@@ -54,6 +54,6 @@ The figures with and without faults are in [2821](2821-long-statements-under-fau
 ## Open
 
 - Nothing was measured on more than 12 nodes, or on a real network, where the barriers between waves and the second copies cost more. On a wide cluster a frame has a quarter of the rows that a shuffle's has.
-- A step has no more waves than a node has shards. [The manual](../docs/long-statements.md#what-is-repeated) lists the plans that are repeated in larger pieces.
+- A step has no more waves than a node has shards. [The manual](../crates/coordinator/README.md#what-is-repeated) lists the plans that are repeated in larger pieces.
 - A result that every node holds (`broadcast_once`) is kept once and broadcast for each reader.
 - Long work does not yet give way to others between waves, beyond losing only one wave when it is preempted.

@@ -14,7 +14,7 @@ const SHAPES: [(&str, &str, u64); 4] = [
 ];
 
 #[tokio::test]
-#[ignore = "a benchmark: see docs/benchmarks.md"]
+#[ignore = "a benchmark: see benchmarks/README.md"]
 async fn a_join_of_four_times_the_budget() {
     for (shape, columns, rows) in SHAPES {
         let query = "SELECT count(*) FROM t a JOIN t b ON a.i = b.i AND a.v >= b.v";

@@ -9,11 +9,11 @@ Nodes were processes of 128 MiB. About 180 steps killed or paused a node or the 
 
 | Promise | Clients | Size |
 |---|---|---|
-| P1, P2, P9 to P14, and [commits.md](../../docs/commits.md) | Transfers with a ledger, counters, and writers beside `TRUNCATE` and `ALTER TABLE`, both inlined and on files. Snapshots and backups must have each acknowledged write and no failed one. Totals kept by a bookmark must equal the table's | 182,000 requests |
-| P13 to P17, and [lookups.md](../../docs/lookups.md) | Random writes, savepoints, schema changes and lookups through changing nodes, each also sent to PostgreSQL. Old snapshots and bookmarks are compared with saved rows | 14,000 answers |
+| P1, P2, P9 to P14, and [docs/transactions.md](../../docs/transactions.md#small-commits) | Transfers with a ledger, counters, and writers beside `TRUNCATE` and `ALTER TABLE`, both inlined and on files. Snapshots and backups must have each acknowledged write and no failed one. Totals kept by a bookmark must equal the table's | 182,000 requests |
+| P13 to P17, and [docs/performance.md](../../docs/performance.md#selective-queries) | Random writes, savepoints, schema changes and lookups through changing nodes, each also sent to PostgreSQL. Old snapshots and bookmarks are compared with saved rows | 14,000 answers |
 | Upgrades | Both of those on d989894, killed under load and reopened by the new build | one run |
-| P3 and P17, and [plans.md](../../docs/plans.md) | Skewed, range, as-of and recursive queries with `random_stops`, also as the source of writes | 1,076 runs |
-| P22, and [locations.md](../../docs/locations.md) | `COPY` from and to a folder. DuckDB reads the exports | 88 loads, 229 exports |
+| P3 and P17, and [docs/performance.md](../../docs/performance.md) | Skewed, range, as-of and recursive queries with `random_stops`, also as the source of writes | 1,076 runs |
+| P22, and [docs/files.md](../../docs/files.md#locations) | `COPY` from and to a folder. DuckDB reads the exports | 88 loads, 229 exports |
 | P5 to P7 | A separate run with loss of power, old, hung and full disks, damaged files and cut links | 20,450 requests, 36 faults |
 | P8 | A reader, a writer and a bookmark outlive a split and the loss of two of the first three nodes | one run |
 | P4 | 150 clients commit 230 KB each while a voter is paused | at most 67 MiB |

@@ -16,4 +16,4 @@
 No node ended, and the logs named the voter that was waited for. A transaction that was open throughout committed, except where its node was paused while a majority ran.
 
 **Why the last three wait.** The voters that run have the same inputs as if they had been restored, and the silent one had a commit that they have forgotten. A dead voter cannot be told from one that is cut off.
-So the wait is the price of noticing such restores at all. It is kept, since a lost commit is worse, and [promises.md](../../docs/promises.md) gives it beside P5, P21 and P41.
+So the wait is the price of noticing such restores at all. It is kept, since a lost commit is worse, and [check/promises.md](../../check/promises.md) gives it beside P5, P21 and P41.

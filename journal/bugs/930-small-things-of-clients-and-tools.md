@@ -16,6 +16,6 @@ Found by: independent testers of the clients and of the operator's tools. Each o
 
 - `shardline admin --user` stored a name of over 63 bytes whole. SQL cuts names there, so `DROP USER` could not name that admin. The command now refuses such a name.
   [security.rs](../../tests/security.rs) checks that, and failed before. The cost: such an admin that exists already gets no new password from it, and still cannot be dropped.
-- The loop in [the operators' guide](../../docs/operators.md#growing-and-shrinking) that waits for a drain reads two rows, and never ends, while two members share a name ([900](../900-a-drain-of-the-wrong-namesake.md)). The guide now says to use the `id`.
+- The loop in [the operators' guide](../../docs/operators.md#adding-and-removing-nodes) that waits for a drain reads two rows, and never ends, while two members share a name ([900](../900-a-drain-of-the-wrong-namesake.md)). The guide now says to use the `id`.
 
 What 853 left open now has its line in the README. It has no test.

@@ -1,4 +1,4 @@
-//! Measures how much better than the planner's choice another plan would have been. docs/regret.md has the method.
+//! Measures how much better than the planner's choice another plan would have been. Its README.md has the method.
 //!
 //! `schema` and `query` draw tables and joins from a seed. Since they made the data, they know every join's true size, and
 //! `orders` finds good join orders from that. `contest` runs the chosen plan and its rivals through `runner`, and `report`
