@@ -10,10 +10,10 @@ Each bug had added a clause to some page, and clauses were squeezed to keep the 
 | Delete what a user does not need | The exact timings and thresholds are promised, and tests hold the code to them. |
 | **Split by reader** | The manual says what a user sees and what to do. The mechanism and its thresholds go to a README in their crate, which the manual links to. |
 
-The result has 16 pages and about 28,000 words. Of the 45,000 that left, 12,000 are the promises, now in `check/`. About 20,000 went to guides beside the code, and 4,000 to [the old figures](3321-figures-of-earlier-releases.md).
+The result has 16 pages and about 28,000 words. The promises, 12,000 words, are now in `check/`. About 19,000 went to guides beside the code, and 5,000 to [the old figures](3321-figures-of-earlier-releases.md).
 So **most of the text moved, and only the smaller part was cut.** The guides beside the code are mostly the old text, with only the worst sentences rewritten.
 
-The old "Limits" had 60 entries, of which most were slow cases or needless errors. They now stand among the bugs, and "Limits" has only what is by design.
+The old "Limits" had 57 entries, of which most were slow cases or needless errors. They now stand among the bugs, and "Limits" has only what is by design.
 
 **A wrong guess:** that the table of numerics' scales could go, since it only repeats PostgreSQL. Promise P16 is defined by it. Every promise that names a table now links to it, and a test fails if that link breaks.
 

@@ -52,6 +52,7 @@ class Page:
 def page():
     options = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium")
+    options.accept_insecure_certs = True
     for flag in FLAGS + ["--no-sandbox"] * (os.geteuid() == 0):
         options.add_argument(flag)
     with webdriver.Chrome(options, webdriver.ChromeService(shutil.which("chromedriver"))) as browser:

@@ -15,6 +15,7 @@ ROOT = Path(__file__).resolve().parents[2]
 
 # The examples of each page, by their position, that need nothing but a local cluster.
 EXAMPLES = {
+    "docs/backups.md": [0, 1, 2, 4],
     "README.md": [2],
     "docs/getting-started.md": [3, 4, 6],
     "docs/clients.md": [0, 1],
@@ -25,7 +26,6 @@ EXAMPLES = {
     "docs/performance.md": [0, 1, 2, 3],
     "docs/monitoring.md": [0, 1, 2],
     "docs/resources.md": [0],
-    "docs/backups.md": [0, 1, 2, 4],
     "docs/security.md": [0],
     "docs/failures.md": [0],
 }

@@ -69,6 +69,7 @@ export const bytes = (number) => scaled(number, 1000, [" B", " KB", " MB", " GB"
 export const memory = (number) => scaled(number, 1024, [" B", " KiB", " MiB", " GiB", " TiB"]);
 
 export function duration(seconds) {
+  if (seconds < 0.00995) return `${(seconds * 1000).toFixed(1)} ms`;
   if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
   return seconds < 120 ? `${seconds.toFixed(1)} s` : `${Math.round(seconds / 60)} min`;
 }

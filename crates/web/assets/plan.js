@@ -1,11 +1,12 @@
 // A profile as a picture. Rows flow downwards. An operator is a box, and an exchange is an edge as thick as its bytes.
 
 import { bytes, count, duration, h } from "./dom.js";
+import { slowestOf, stepsOf } from "./steps.js";
 
 const BOX = { width: 264, height: 72 };
 const COLUMN = BOX.width + 24;
 /** Between two boxes. An exchange needs room for its label. */
-const GAP = { local: 20, exchange: 68 };
+const GAP = { local: 20, exchange: 84 };
 /** One scale holds for all stages of a query. */
 const EDGE = { thinnest: 2, thickest: 56 };
 
@@ -13,32 +14,34 @@ const EDGE = { thinnest: 2, thickest: 56 };
 const MARGIN = 36;
 /** What the page's padding and a stage's caption leave of the window. A wider picture shrinks, and then scrolls. */
 const room = () => Math.min(innerWidth, 1280) - 200;
-const LEAST_ZOOM = 0.7;
+/** The smallest text then still has more than 10 pixels. */
+const LEAST_ZOOM = 0.9;
 
 const carried = (exchange) => exchange.bytes ?? exchange.expected_bytes ?? 0;
+const amount = (exchange) => `${exchange.bytes == null ? "about " : ""}${bytes(carried(exchange))}`;
 const rowCount = (rows) => `${count(rows)} ${rows === 1 ? "row" : "rows"}`;
-const all = (operator) => [operator, ...operator.inputs.flatMap(all)];
+const all = (box) => [box, ...box.inputs.flatMap(all)];
 
 export function plan({ stages }) {
-  const operators = stages.flatMap((stage) => stage.jobs).flatMap((job) => all(job.root));
+  const steps = stepsOf(stages);
+  const [operators, slowest] = [steps.map((step) => step.operator), slowestOf(steps)];
   const mostBytes = Math.max(1, ...operators.filter((it) => it.kind === "exchange").map(carried));
   const key = h("small.key", h("i.moved"), "between nodes, as thick as its bytes", h("i"), "within a node");
-  return h("section.card", h("h2", "Plan", key), stages.flatMap((stage, at) => [
+  const summary = slowest && h("p.note.one-line", `The slowest step took ${duration(steps[0].seconds)} on its busiest node: ${slowest.title}`);
+  return h("section.card", h("h2", "Plan", key), summary, stages.flatMap((stage, at) => [
     stage.replan && h("div.replan", h("b", "Planned again"), h("span", stage.replan.change),
       stage.replan.saved_bytes > 0 && h("b", `saves about ${bytes(stage.replan.saved_bytes)}`)),
     h("div.stage",
       h("div.caption", h("b", `Stage ${at + 1}`), h("span.small", stage.done ? duration(stage.millis / 1000) : "not finished"),
         stage.stopped && h("b.warn", "stopped"),
         stage.spilled_bytes > 0 && h("span.small", `${bytes(stage.spilled_bytes)} spilled`)),
-      h("div.jobs", stage.jobs.map((job) => picture(job, mostBytes)))),
+      h("div.jobs", stage.jobs.map((job) => picture(job, mostBytes, slowest)))),
   ]).filter(Boolean));
 }
 
-/** A box with what feeds it. Computing a column changes neither rows nor their place, so it is left out. */
+/** A box with what feeds it. An edge needs a box at each end, so of two exchanges in a row the earlier is a box. */
 function box(operator) {
-  const skip = (it) => (it.kind === "compute" && it.inputs.length === 1 ? skip(it.inputs[0]) : it);
-  const inputs = operator.inputs.map(skip).map((input) =>
-    input.kind === "exchange" ? { ...box(skip(input.inputs[0])), exchange: input } : box(input));
+  const inputs = operator.inputs.map((input) => (input.kind === "exchange" ? { ...box(input.inputs[0]), exchange: input } : box(input)));
   return { operator, inputs };
 }
 
@@ -63,13 +66,14 @@ function rows({ rows, expected_rows: expected, kind }) {
   return isSurprise ? h("b.warn", `found ${rowCount(rows)}, expected ${count(expected)}`) : `${rowCount(rows)}, expected ${count(expected)}`;
 }
 
-function cpu({ cpu_micros: micros, slowest, nodes }) {
+function cpu({ cpu_micros: micros, slowest = null, nodes = 1 }) {
   if (micros == null) return "";
-  const longest = slowest && nodes > 1 ? `, slowest ${slowest.node} with ${duration(slowest.cpu_micros / 1e6)}` : "";
+  const longest = slowest && nodes > 1 ? `, most on ${slowest.node}: ${duration(slowest.cpu_micros / 1e6)}` : "";
   return `CPU ${duration(micros / 1e6)}${longest}`;
 }
 
-function picture(job, mostBytes) {
+function picture(job, mostBytes, slowest) {
+  const mark = (operator) => (operator === slowest ? "slowest" : "");
   const root = box(sink(job));
   const width = place(root, 0, 0) * COLUMN + 2 * MARGIN;
   const zoom = Math.max(LEAST_ZOOM, Math.min(1, room() / width));
@@ -93,17 +97,18 @@ function picture(job, mostBytes) {
       const kind = exchange ? (exchange.bytes == null ? "expected" : "moved") : "";
       edges.push(h(`path.${kind}`, { d: band, "data-bytes": exchange?.bytes }));
       if (!exchange) return;
-      const amount = `${exchange.bytes == null ? "about " : ""}${bytes(carried(exchange))}`;
       // On the outside of the bend, where no other edge is.
       const [side, beside] = x < port - 1 ? ["left", -half - 8] : ["right", half + 8];
-      labels.push(h(`div.label.${side}`, { style: at((3 * x + port) / 4 + beside, middle + 6), title: `${exchange.title}\n${cpu(exchange)}` },
-        h("b", amount), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${rowCount(exchange.rows ?? exchange.expected_rows)}`)));
+      labels.push(h(`div.label.${side}.${mark(exchange)}`, { style: at((3 * x + port) / 4 + beside, middle + 6), title: `${exchange.title}\n${cpu(exchange)}` },
+        h("b", amount(exchange)), h("span", `${exchange.title.match(/^\w+/)[0].toLowerCase()}, ${rowCount(exchange.rows ?? exchange.expected_rows)}`),
+        h("span", cpu({ cpu_micros: exchange.cpu_micros }))));
     });
   }
   const drawn = boxes.map((it) => {
     const style = { ...at(it.x - BOX.width / 2, top(it)), width: `${BOX.width}px`, height: `${BOX.height}px` };
-    return h(`div.operator.${it.operator.kind}`, { style, title: it.operator.title }, h("div.title", it.operator.title),
-      h("div.small", rows(it.operator)), h("div.small", cpu(it.operator)));
+    const { operator } = it;
+    return h(`div.operator.${operator.kind}.${mark(operator)}`, { style, title: operator.title }, h("div.title", operator.title),
+      h("div.small", operator.kind === "exchange" && [h("b", amount(operator)), ", "], rows(operator)), h("div.small", cpu(operator)));
   });
   return h("div.picture", { style: { width: `${width}px`, height: `${height}px`, zoom } }, h("svg", { width, height }, edges), drawn, labels);
 }

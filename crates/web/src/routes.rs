@@ -24,8 +24,9 @@ macro_rules! assets {
     ($($file:literal)*) => { [$(($file, include_str!(concat!("../assets/", $file)))),*] };
 }
 
-const ASSETS: [(&str, &str); 10] = assets!(
-    "index.html" "console.css" "logo.svg" "main.js" "api.js" "dom.js" "cluster.js" "queries.js" "plan.js" "tables.js"
+const ASSETS: [(&str, &str); 11] = assets!(
+    "index.html" "console.css" "logo.svg" "main.js" "api.js" "dom.js" "cluster.js" "queries.js" "plan.js" "steps.js"
+    "tables.js"
 );
 
 type Shared = State<Arc<Console>>;

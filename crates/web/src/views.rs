@@ -30,6 +30,10 @@ const FILTER_WORDS: usize = 24;
 const QUERY_COLUMNS: &str = "id::text AS id, node, username, state, seconds, queued_seconds,
     extract(epoch FROM started_at)::double precision AS started_at, attempts, nodes, bytes_moved, bytes_spilled, error, query";
 
+/// The views withhold the text of a statement from all but its user and admins. The console leaves such rows out.
+/// A user's name would not do as the test, since a new user can take the name of a dropped one.
+const IS_VISIBLE: &str = "query <> '<insufficient privilege>'";
+
 pub fn view(name: &str) -> Option<String> {
     Some(match name {
         "nodes" => "SELECT n.*, budget_bytes, resident_bytes, reserved_bytes, spill_bytes
@@ -60,12 +64,12 @@ fn columns_of(view: &str) -> Option<String> {
     }
 }
 
-/// The statements in `shardline.queries` or `shardline.history` that have every word of `filter`.
+/// The visible statements in `shardline.queries` or `shardline.history` that have every word of `filter`.
 pub fn statements(view: &str, filter: &str) -> Option<Request> {
     let words: Vec<_> = filter.split_whitespace().take(FILTER_WORDS).map(String::from).collect();
     let has_word =
         |number| format!("strpos(lower(concat_ws(' ', query, username, node, state, id)), lower(${number})) > 0");
-    let condition = (1..=words.len()).map(has_word).chain(["true".into()]).collect::<Vec<_>>().join(" AND ");
+    let condition = (1..=words.len()).map(has_word).chain([IS_VISIBLE.into()]).collect::<Vec<_>>().join(" AND ");
     let statement = format!(
         "SELECT {} FROM shardline.{view} q WHERE {condition}
         ORDER BY state = 'running' DESC, state = 'queued' DESC, q.started_at DESC LIMIT 200",
@@ -75,7 +79,7 @@ pub fn statements(view: &str, filter: &str) -> Option<Request> {
 }
 
 pub fn statement(view: &str, id: i64) -> Option<String> {
-    Some(format!("SELECT {}, profile FROM shardline.{view} q WHERE q.id = {id}", columns_of(view)?))
+    Some(format!("SELECT {}, profile FROM shardline.{view} q WHERE q.id = {id} AND {IS_VISIBLE}", columns_of(view)?))
 }
 
 pub struct Reader {
