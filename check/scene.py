@@ -1,11 +1,13 @@
 """What the scenes of scenes.py share: clients that record their calls, and the rule for what a snapshot must hold."""
 
 import json
+import os
 import random
 import re
+import subprocess
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
 from typing import Any
@@ -15,6 +17,7 @@ from launched import Launched, Node
 
 GIVE_UP_S = 180  # Of a statement, and of repeating one that must succeed.
 IN_DOUBT = ("40003", "lost")
+KEY, SECRET = "AKIACHECK", "the-secret-of-the-check"  # Of the S3 server that scenes.py starts.
 Rows = list[list[Any]]
 
 
@@ -130,6 +133,19 @@ class Client:
             time.sleep(0.3)
 
 
+def command(client: Client, *words: str) -> str:
+    """Runs one of the program's tools against the client's node, and gives what it has printed."""
+    stage = client.stage
+    keys = {"AWS_ENDPOINT_URL": stage.endpoint, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
+    client.sent.append(" ".join(words))
+    line = [str(stage.cluster.binary), *words, "--dsn", client.node["dsn"]]
+    done = subprocess.run(line, env=os.environ | (keys if stage.endpoint else {}), capture_output=True, text=True)
+    client.leave()  # Or it would not notice that its node has been restarted meanwhile.
+    if done.returncode:
+        raise Failure(done.stderr[-500:])
+    return done.stdout + done.stderr
+
+
 Work = Callable[[Stage, int], None]
 
 
@@ -140,6 +156,7 @@ class Scene:
     judge: Callable[[list[Call]], Iterable[Breach]]
     errors: dict[str, tuple[str, ...]]  # Each kind of call, and the errors that it may get without any fault.
     finish: Callable[[Stage], None] | None = None
+    server: Callable[[Stage], AbstractContextManager[None]] | None = None  # Another program that it needs.
 
 
 def read_calls(record: Path) -> list[Call]:

@@ -7,7 +7,6 @@ import itertools
 import json
 import os
 import random
-import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +21,8 @@ import pyarrow.parquet
 from launched import Launched
 from scene import (
     IN_DOUBT,
+    KEY,
+    SECRET,
     Breach,
     Call,
     Client,
@@ -29,6 +30,7 @@ from scene import (
     Rows,
     Scene,
     Stage,
+    command,
     maybe_before,
     plain,
     read_calls,
@@ -36,7 +38,6 @@ from scene import (
 )
 
 SETTINGS = "SET search_path = lake"
-KEY, SECRET = "AKIACHECK", "the-secret-of-the-check"
 LOADERS, KEPT_BATCHES, BAD_VALUE = 2, 3, "22P02"
 SIZES = [40, 3000, 9000, 40_000, 700, 200_000, 3000]  # From an inlined commit to several row groups for each shard.
 SUMS = "SELECT batch, count(*), sum(n), sum(v * (n % 7)), sum(length(pad)) FROM {} GROUP BY batch"
@@ -110,7 +111,8 @@ class Files:
 def declare(admin: Client) -> None:
     stage = admin.stage
     settings = f"(endpoint '{stage.endpoint}', access_key_id '{KEY}', secret_access_key '{SECRET}')"
-    admin.ask(f"CREATE LOCATION lake URL '{stage.lake}' {settings if stage.endpoint else ''}")
+    if not admin.ask("SELECT name FROM shardline.locations"):
+        admin.ask(f"CREATE LOCATION lake URL '{stage.lake}' {settings if stage.endpoint else ''}")
 
 
 def set_up(stage: Stage) -> None:
@@ -119,17 +121,6 @@ def set_up(stage: Stage) -> None:
     admin.ask("""CREATE SCHEMA lake; CREATE TABLE marks (batch integer PRIMARY KEY);
         CREATE TABLE facts (n bigint, batch integer, v bigint, pad text)""")
     admin.ask(f"CREATE DERIVED TABLE batches AS {SUMS.format('facts')}")
-
-
-def command(client: Client, *words: str) -> None:
-    stage = client.stage
-    keys = {"AWS_ENDPOINT_URL": stage.endpoint, "AWS_ACCESS_KEY_ID": KEY, "AWS_SECRET_ACCESS_KEY": SECRET}
-    client.sent.append(" ".join(words))
-    line = [str(stage.cluster.binary), *words, "--dsn", client.node["dsn"]]
-    done = subprocess.run(line, env=os.environ | (keys if stage.endpoint else {}), capture_output=True, text=True)
-    client.leave()  # Or it would not notice that its node has been restarted meanwhile.
-    if done.returncode:
-        raise Failure(done.stderr[-500:])
 
 
 def load(stage: Stage, position: int) -> None:

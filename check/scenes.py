@@ -1,4 +1,4 @@
-"""Records small commits, rights, crowds and files in locations while nodes fail, and judges the record.
+"""Records the clients of several scenes while nodes fail, and judges the record.
 
 It starts a cluster of its own. See docs/promises.md.
 """
@@ -16,20 +16,24 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 import machine
 import run
 import scene_crowd
+import scene_follower
+import scene_history
+import scene_iceberg
 import scene_keys
 import scene_lake
 import scene_rights
 import scene_shop
+import scene_tenants
 import schedule
 from launched import Launched
 from record import Record
-from scene import GIVE_UP_S, Breach, Call, Stage, read_calls
+from scene import GIVE_UP_S, KEY, SECRET, Breach, Call, Stage, read_calls
 
 SCENES = {
     "keys": scene_keys.SCENE,
@@ -37,7 +41,12 @@ SCENES = {
     "rights": scene_rights.SCENE,
     "crowd": scene_crowd.SCENE,
     "lake": scene_lake.SCENE,
+    "history": scene_history.SCENE,
+    "tenants": scene_tenants.SCENE,
+    "iceberg": scene_iceberg.SCENE,
+    "follower": scene_follower.SCENE,
 }
+NARROW_ROWS = 1500  # By default, the first tables of a small cluster are not narrow.
 SIGNALS = "kill,slow,pause-leader,add,kill-leader,pause,stop,kill,kill-all"
 # The other faults of run.py need its own clients, or fail statements by right.
 HARDWARE = """power_loss,cut,power_loss_everywhere,failed_syncs,split,old_disk,cut_outbound,damaged_files,full_disk,\
@@ -45,13 +54,14 @@ empty_disk,hung_disk,cut_inbound,failing_disk,cut+power_loss,one_link,failed_syn
 # What the nodes log when a mechanism is used, so that the report shows which ones a run has reached.
 LOGGED = ["without a slow node", "waits for more room", "does without derived tables", "an attempt failed", "panicked"]
 Inflict = Callable[[str, random.Random], list[str]]  # Makes a fault and undoes it. Gives the nodes that it hit.
+Start = Callable[[argparse.Namespace, Launched], AbstractContextManager[Inflict]]
 
 
 @contextmanager
 def s3_server(weed: Path, folder: Path) -> Iterator[str]:
     """SeaweedFS on loopback, with the bucket `lake`. Gives its URL."""
     folder.mkdir()
-    keys = {"accessKey": scene_lake.KEY, "secretKey": scene_lake.SECRET}
+    keys = {"accessKey": KEY, "secretKey": SECRET}
     (folder / "users").write_text(
         json.dumps({"identities": [{"name": "a", "credentials": [keys], "actions": ["Admin"]}]})
     )
@@ -128,35 +138,44 @@ def machines(args: argparse.Namespace, listed: Launched) -> Iterator[Inflict]:
         it.kill()
 
 
-def play(args: argparse.Namespace) -> None:
+def faults_in_turn(args: argparse.Namespace, rng: random.Random) -> Iterator[str]:
+    kinds = ((HARDWARE if args.machines else SIGNALS) if args.faults is None else args.faults).split(",")
+    deadline = time.monotonic() + args.seconds
+    return itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.cycle(rng.sample(kinds, len(kinds))))
+
+
+def play(args: argparse.Namespace, start_cluster: Start, faults: Callable[[random.Random], Iterator[str]]) -> None:
     args.record.mkdir(parents=True)
     scenes, rng = [SCENES[it] for it in args.scenes.split(",")], random.Random(args.seed)
     cluster = Launched(args.binary.resolve(), args.record / "cluster")
     stage = Stage(cluster, args.record, args.seed, str(args.record / "lake"))
     Path(stage.lake).mkdir()
-    faults = (HARDWARE if args.machines else SIGNALS) if args.faults is None else args.faults
+    if "tenants" in args.scenes:
+        os.environ["SHARDLINE_NARROW_ROWS"] = str(NARROW_ROWS)
     with ExitStack() as stack:
-        inflict = stack.enter_context((machines if args.machines else processes)(args, cluster))
+        inflict = stack.enter_context(start_cluster(args, cluster))
         if args.weed:
             stage.lake, stage.endpoint = (
                 "s3://lake/check",
                 stack.enter_context(s3_server(args.weed, args.record / "s3")),
             )
         for scene in scenes:
+            if scene.server:
+                stack.enter_context(scene.server(stage))
             scene.set_up(stage)
         work = [it for scene in scenes for it in enumerate(scene.clients)]
         with ProcessPoolExecutor(len(work), multiprocessing.get_context("spawn")) as pool:
             clients = [pool.submit(client, stage, position) for position, client in work]
-            deadline, kinds = time.monotonic() + args.seconds, faults.split(",")
             try:
-                for kind in itertools.cycle(rng.sample(kinds, len(kinds))):
+                for kind in faults(rng):
                     time.sleep(rng.uniform(4, 9))
-                    if time.monotonic() > deadline or any(it.done() for it in clients):
+                    if any(it.done() for it in clients):
                         break
                     if kind:
                         start = time.monotonic()
                         hit = inflict(kind, rng)
                         stage.note(Call("fault", "faults", ",".join(hit), start, time.monotonic(), state=kind))
+                time.sleep(rng.uniform(4, 9))
             finally:
                 (args.record / "ended").touch()
         for client in clients:
@@ -201,20 +220,25 @@ def judge(args: argparse.Namespace) -> bool:
     return bool(problems)
 
 
-if __name__ == "__main__":
-    parser = argparse.ArgumentParser(description=__doc__)
+def common_options(description: str | None, scenes: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--binary", type=Path, default=Path("target/release/shardline"))
     parser.add_argument("--record", type=lambda it: Path(it).resolve(), required=True, help="a new directory")
     parser.add_argument("--judge", action="store_true", help="only judge the record again")
-    parser.add_argument("--scenes", default=",".join(SCENES))
+    parser.add_argument("--scenes", default=scenes, help=f"any of {','.join(SCENES)}")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--port", type=int, default=0, help="of the first node")
     parser.add_argument(
         "--options", default="--memory 128MiB --threads 2 --spill 14MiB", help="for shardline cluster up"
     )
     parser.add_argument("--weed", type=Path, help="SeaweedFS's program, to put the location in S3")
+    return parser
+
+
+if __name__ == "__main__":
+    parser = common_options(__doc__, "keys,shop,rights,crowd,lake")
+    parser.add_argument("--seconds", type=float, default=120)
     parser.add_argument("--machines", action="store_true", help="fail networks and disks as run.py does; needs root")
     parser.add_argument("--faults", help=f"by default {SIGNALS}, or with --machines most of those of run.py")
     arguments = parser.parse_args()
@@ -222,5 +246,5 @@ if __name__ == "__main__":
         namespaces = ["--net", "--mount", "--pid", "--ipc", "--fork", "--kill-child", "--mount-proc"]
         os.execvp("unshare", ["unshare", *namespaces, sys.executable, *sys.argv])
     if not arguments.judge:
-        play(arguments)
+        play(arguments, machines if arguments.machines else processes, lambda rng: faults_in_turn(arguments, rng))
     sys.exit(judge(arguments))

@@ -3,7 +3,11 @@
 import unittest
 from collections.abc import Callable, Iterable
 
+import chain
 import scene_crowd
+import scene_follower
+import scene_history
+import scene_iceberg
 import scene_lake
 import scene_rights
 from scene import Breach, Call, Rows
@@ -19,6 +23,15 @@ def verdict(judge: Callable[[list[Call]], Iterable[Breach]], *record: Call) -> s
     for at, it in enumerate(record):
         it.start, it.end = at, at + 0.5
     return "; ".join(what for what, _ in judge(list(record)))
+
+
+def chain_to(version: int, table: str, state: str = "ok") -> list[Call]:
+    """In each version the digest is the version twice. The last write ends in `state`."""
+    calls = [call(f"{table} state", 1, [[0, 0]])]
+    for it in range(1, version + 1):
+        calls += [call(f"{table} state", 1, [[it, it]]), call(f"{table} write", 1)]
+    calls[-1].state = state
+    return calls
 
 
 class Verdicts(unittest.TestCase):
@@ -50,6 +63,46 @@ class Verdicts(unittest.TestCase):
         both: Rows = [["a", 1], ["b", 1]]
         self.assertEqual(verdict(scene_crowd.judge, call("running", 0, both), call("running", 0, both[1:])), "")
         self.assertIn("more", verdict(scene_crowd.judge, call("running", 0, both), call("running", 0, both)))
+
+    def test_chain(self) -> None:
+        def reads(state: str, *digests: list[int]) -> str:
+            calls = [call("long query", 1, [it] if it else []) for it in digests]
+            return verdict(scene_history.judge, *chain_to(2, "ledger", state), *calls)
+
+        self.assertEqual(reads("ok", [2, 2]), "")
+        self.assertEqual(reads("lost", [1, 1], [2, 2]), "")
+        self.assertIn("missing", reads("ok", [1, 1]))
+        self.assertIn("not committed", reads("58000", [2, 2]))
+        self.assertIn("older", reads("40003", [2, 2], [1, 1]))
+        for wrong in [2, 1], [3, 3], []:
+            self.assertIn("changed", reads("ok", wrong))
+        for state, breach in ("lost", ""), ("40001", "a write that failed was saved"):
+            again = call("ledger write", 1, chain.SAVED_BEFORE)
+            self.assertEqual(verdict(scene_history.judge, *chain_to(1, "ledger", state), again), breach)
+
+    def test_history(self) -> None:
+        for kind, origin in scene_history.ORIGINS.items():
+            for version, breach in (1, ""), (0, "an acknowledged write is missing"), (2, "a write is seen"):
+                record = [*chain_to(2, "ledger"), call(kind, 7, [[version, version]])]
+                record.insert(3, call(origin, 7))
+                found = verdict(scene_history.judge, *record)
+                self.assertIn(breach, found)
+                self.assertEqual(bool(found), bool(breach))
+        reads = [call("as of", 7, [[it, it]]) for it in (0, 1)]
+        record = [*chain_to(1, "ledger", "lost"), call("moment", 7), *reads]
+        self.assertIn("the past has changed", verdict(scene_history.judge, *record))
+
+    def test_follower(self) -> None:
+        old, new, torn = (call("followed rows", 1, [it]) for it in ([1, 1], [2, 2], [2, 1]))
+        self.assertEqual(verdict(scene_follower.judge, *chain_to(2, "stock"), old, new), "")
+        self.assertIn("older", verdict(scene_follower.judge, *chain_to(2, "stock"), new, old))
+        self.assertIn("changed", verdict(scene_follower.judge, *chain_to(2, "stock"), torn))
+
+    def test_iceberg(self) -> None:
+        judge, seen = scene_iceberg.judge, call("iceberg census", 0, [scene_lake.sums_of(1)])
+        self.assertEqual(verdict(judge, call("iceberg append", 1), seen), "")
+        self.assertIn("missing", verdict(judge, call("iceberg append", 1), call("iceberg census")))
+        self.assertIn("never committed", verdict(judge, call("iceberg append", 1, state="58S01"), seen))
 
     def test_errors(self) -> None:
         failed = Call("load", "", "n1", 1, 2, state="58000")
