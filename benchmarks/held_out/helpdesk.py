@@ -3,11 +3,13 @@
 
 import asyncio
 import datetime
+import gc
 import os
 import random
 import signal
 import sys
 import time
+from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from multiprocessing import get_context
@@ -24,7 +26,10 @@ LAYOUTS = {
 }  # fmt: skip
 QUERIES = list(statements("helpdesk_queries.sql").values())
 PROCESSES, READERS_EACH, WRITERS_EACH = 4, 96, 24
-CHECKED_SHARE = 0.01
+CHECKED_SHARE, MOST_CHECKED = 0.01, 3000
+
+# The clients must have their requests before the first is due.
+HANDED_OVER_PER_SECOND = 50_000
 
 # A request that is not answered by then has failed.
 PATIENCE_SECONDS = 30
@@ -57,6 +62,7 @@ def schedule(rig: Rig, dice: random.Random, joins: float, commits: float, second
     """Accounts ask and write in proportion to their size."""
     sample = f"SELECT account_id, ticket_id FROM tickets WHERE dice(ticket_id, '{dice.random()}') < 0.01 ORDER BY 2"
     tickets, requests, due = rig.duck.execute(sample).fetchall(), [], 0.0
+    checked_share = min(CHECKED_SHARE, MOST_CHECKED / max(joins * seconds, 1))
     while (due := due + dice.expovariate(joins + commits)) < seconds:
         account, ticket = dice.choice(tickets)
         if dice.random() < commits / (joins + commits):
@@ -65,7 +71,7 @@ def schedule(rig: Rig, dice: random.Random, joins: float, commits: float, second
         first = datetime.date(2026, 1, 1) + datetime.timedelta(dice.randrange(350))
         last = first + datetime.timedelta(dice.choice([0, 0, 1, 6]))
         sql = dice.choice(QUERIES).format(account=account, ticket=ticket, first=first, last=last)
-        requests.append(Request(due, sql, is_write=False, is_checked=dice.random() < CHECKED_SHARE))
+        requests.append(Request(due, sql, is_write=False, is_checked=dice.random() < checked_share))
     return requests
 
 
@@ -94,6 +100,7 @@ def send(dsns: list[str], start: float, requests: list[Request]) -> list[Request
         queues = [reads] * READERS_EACH + [writes] * WRITERS_EACH
         await asyncio.gather(*(serve(dsns[at % len(dsns)], queue) for at, queue in enumerate(queues)))
 
+    gc.freeze()  # A collection over all requests would pause the client, and count as the cluster's wait.
     asyncio.run(serve_all())
     return requests
 
@@ -104,6 +111,28 @@ def summary(requests: list[Request], seconds: float) -> str:
     waits, in_time = sorted(it.wait for it in requests), sum(it.due + it.wait < seconds for it in requests)
     median, slowest = waits[len(waits) // 2], waits[len(waits) * 99 // 100]
     return f"{in_time / seconds:.0f}/s, median {median:.3f} s, slowest 1% {slowest:.3f} s"
+
+
+def watch(rig: Rig, start: float, seconds: float, kills: bool) -> list[str]:
+    """Notes the nodes' files and memory after each whole minute, and kills the last node halfway."""
+    notes, moments = [], [(60.0 * minute, False) for minute in range(1, int(seconds // 60) + 1)]
+    for moment, is_death in sorted(moments + [(seconds / 2, True)] * kills):
+        time.sleep(max(0, start + moment - time.monotonic()))
+        if is_death:
+            os.kill(rig.nodes[-1]["pid"], signal.SIGKILL)
+        else:
+            notes.append(rig.footprint())
+    return notes
+
+
+def report_minutes(requests: list[Request], notes: list[str]) -> None:
+    waits = defaultdict(list)
+    for request in requests:
+        waits[int(request.due // 60), request.is_write].append(request.wait)
+    for minute, note in enumerate(notes):
+        joins, commits = (sorted(waits[minute, kind] or [0]) for kind in (False, True))
+        slowest = " and ".join(f"{it[len(it) * 99 // 100]:.3f}" for it in (joins, commits))
+        print(f"  minute {minute + 1}: slowest 1% {slowest} s; {note}")
 
 
 def main() -> None:
@@ -122,15 +151,14 @@ def main() -> None:
         for number, phase in enumerate(phases, 1):
             joins, commits = map(float, phase.split(":"))
             requests = schedule(rig, dice, joins, commits, arguments.seconds)
-            start, cpu_before = time.monotonic() + 4, rig.cpu_seconds()
+            start, cpu_before = time.monotonic() + 4 + len(requests) / HANDED_OVER_PER_SECOND, rig.cpu_seconds()
             parts = [pool.submit(send, dsns, start, requests[part::PROCESSES]) for part in range(PROCESSES)]
-            if arguments.kill and number == len(phases):
-                time.sleep(4 + arguments.seconds / 2)
-                os.kill(rig.nodes[-1]["pid"], signal.SIGKILL)
+            notes = watch(rig, start, arguments.seconds, kills=arguments.kill and number == len(phases))
             requests = [request for part in parts for request in part.result()]
             cores = (rig.cpu_seconds() - cpu_before) / (time.monotonic() - start)
             reads, writes = (summary([it for it in requests if it.is_write == kind], arguments.seconds) for kind in (0, 1))
             print(f"{phase}: joins {reads}; transactions {writes}; {cores:.1f} cores", flush=True)
+            report_minutes(requests, notes)
             done += requests
         answered = [it for it in done if it.wait < float("inf")]
         checked = [it for it in answered if it.is_checked]

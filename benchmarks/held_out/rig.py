@@ -47,6 +47,19 @@ class Rig:
                 ticks += int(fields[11]) + int(fields[12])
         return ticks / os.sysconf("SC_CLK_TCK")
 
+    def footprint(self) -> str:
+        """The files and the memory of all nodes."""
+        sizes, pages = [], 0
+        for folder, _, names in os.walk(self.folder / "cluster"):
+            for name in names:
+                with contextlib.suppress(OSError):
+                    sizes.append(Path(folder, name).stat().st_blocks * 512)
+        for node in self.nodes:
+            with contextlib.suppress(OSError):
+                pages += int(Path(f"/proc/{node['pid']}/statm").read_text().split()[1])
+        resident = pages * os.sysconf("SC_PAGE_SIZE")
+        return f"{len(sizes)} files of {sum(sizes) >> 20} MiB, {resident >> 20} MiB resident"
+
     def settle(self) -> float:
         """Waits for compaction to end. Returns the CPU seconds that the nodes took until then."""
         busy, quiet_seconds = 0.0, 0
