@@ -271,7 +271,7 @@ async fn ten_thousand_queries(way: Joins) {
 
 #[tokio::test]
 async fn an_open_snapshot_does_not_make_nodes_remember_every_segment_since() {
-    // With history, each `TRUNCATE` would also leave a past state, which nodes are meant to remember.
+    // With history, each `TRUNCATE` would also leave a past state, which fills the catalog's caches: see the next test.
     let cluster = Cluster::start_with(3, &format!("{SMALLEST} --history 0")).await;
     let (client, reader) = (numbers(&cluster, 1000).await, cluster.connect(2).await);
     // A listing has each column's range.
@@ -292,6 +292,24 @@ async fn an_open_snapshot_does_not_make_nodes_remember_every_segment_since() {
     cluster.launcher("up").await;
     assert!(anonymous_bytes(&cluster.node(3)) < 32 * MIB);
     assert_eq!(reader.row(totals).await, first);
+}
+
+#[tokio::test]
+async fn past_states_take_no_memory_once_the_catalogs_caches_are_full() {
+    let cluster = Cluster::start_with(3, SMALLEST).await;
+    let (client, reader) = (numbers(&cluster, 100).await, cluster.connect(2).await);
+    let columns = list(100, ", ", |at| format!("md5(i::text) AS c{at}"));
+    client.run(&format!("CREATE TABLE w AS SELECT i, {columns} FROM t DISTRIBUTED BY (i)")).await;
+    reader.run("BEGIN; SELECT count(*) FROM w").await;
+    let churn = async |rounds| {
+        for _ in 0..rounds {
+            client.run(&format!("TRUNCATE w; INSERT INTO w SELECT i, {columns} FROM t")).await;
+        }
+        cluster.nodes().iter().map(anonymous_bytes).min().unwrap()
+    };
+    let (before, after) = (churn(150).await, churn(150).await);
+    assert!(after < before + 5 * MIB, "{before} bytes became {after}");
+    assert_eq!(client.row("SELECT count(*) FROM shardline.past_states").await, "300");
 }
 
 #[tokio::test]

@@ -146,6 +146,39 @@ async fn a_role_that_gives_up_what_it_owns_gives_up_its_dropped_tables_too() {
     assert_eq!(ann.state("SELECT * FROM granted").await, "42501");
 }
 
+#[tokio::test]
+async fn an_open_transaction_loses_the_dropped_tables_that_its_role_gives_up() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE heir; GRANT CREATE ON SCHEMA public TO ann").await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    let ways = [
+        "REASSIGN OWNED BY ann TO heir",
+        "UNDROP TABLE t; ALTER TABLE t OWNER TO heir",
+        "UNDROP TABLE t; ALTER TABLE t OWNER TO heir; DROP TABLE t",
+        "DROP OWNED BY ann",
+    ];
+    for way in ways {
+        for drops_first in [true, false] {
+            admin.run("DROP TABLE IF EXISTS t PURGE; GRANT CREATE ON SCHEMA public TO ann").await;
+            ann.run("CREATE TABLE t AS SELECT 1 AS k").await;
+            let read = format!("SELECT k FROM t {}", as_of_now(&admin).await);
+            if drops_first {
+                admin.run("DROP TABLE t").await;
+            }
+            ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+            assert_eq!(ann.row(&read).await, "1");
+            admin.run("DROP TABLE IF EXISTS t").await;
+            assert_eq!(ann.row(&read).await, "1");
+            for statement in way.split("; ") {
+                admin.run(statement).await;
+            }
+            assert_eq!(ann.state(&read).await, "42501", "{way}, {drops_first}");
+            ann.run("ROLLBACK").await;
+        }
+    }
+}
+
 /// The disks have a reserve of 100 MiB, and the test says how much is free beyond that.
 #[cfg(target_os = "linux")]
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use catalog::Snapshot;
 use model::{
-    Result, Right,
+    Result, Right, Table,
     acl::{Acl, Kind, Privileges},
     role::{Actor, EVERYBODY, RoleId, Roles, denied},
     temporary::is_temporary,
@@ -72,6 +72,8 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
             successor = last.as_ref().and_then(|(it, _)| latest.successor((Some(*origin), it.full_name(), since)));
             let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
+            let dropped = || latest.table_by_origin(*origin).is_none().then(|| latest.dropped_definition(*origin))?;
+            let last = last.map(|it| dropped().unwrap_or(it));
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
@@ -103,6 +105,17 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
         }
     }
     Some(Newer { acl, table, view, moved_to })
+}
+
+/// The definition of a table that a transaction sees as dropped, with the rights and the policies that it has by now.
+pub fn under_latest_rights(mut dropped: Arc<Table>, latest: &Snapshot) -> Arc<Table> {
+    let now = latest.table_by_origin(dropped.origin).or_else(|| latest.dropped_definition(dropped.origin));
+    let own = &mut Arc::make_mut(&mut dropped).properties;
+    match now {
+        Some(now) => (own.acl, own.row_security) = (now.properties.acl.clone(), now.properties.row_security.clone()),
+        None => own.acl = Some(Acl::owned_by(NO_ROLE).into()),
+    }
+    dropped
 }
 
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {

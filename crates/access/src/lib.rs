@@ -14,6 +14,6 @@ mod password;
 mod throttle;
 pub mod users;
 
-pub use check::{check, newer, reads_hidden_rows};
+pub use check::{check, newer, reads_hidden_rows, under_latest_rights};
 pub use login::{Authenticator, Challenge, Login};
 pub use password::{new_verifier, verifier_text};

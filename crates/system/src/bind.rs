@@ -251,7 +251,12 @@ impl Schema for Visible<'_> {
     }
 
     fn past_tables(&self, state: TableId) -> Option<(Arc<Table>, Arc<Table>)> {
-        self.facts.view.snapshot.table_by_id(state).zip(self.facts.view.snapshot.past_definition(state))
+        let (snapshot, latest) = (&self.facts.view.snapshot, &self.authority.latest);
+        let (stored, mut definition) = snapshot.table_by_id(state).zip(snapshot.past_definition(state))?;
+        if snapshot.version() < latest.version() && snapshot.table_by_origin(definition.origin).is_none() {
+            definition = access::under_latest_rights(definition, latest);
+        }
+        Some((stored, definition))
     }
 
     fn unchanged_since(&self, table: &Table) -> Result<Option<i64>> {

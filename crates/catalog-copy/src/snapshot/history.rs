@@ -4,7 +4,10 @@ use catalog_state::state::{
     history,
     objects::{Kind, ObjectKey},
 };
-use model::{Table, TableId, history::PastState};
+use model::{
+    Table, TableId,
+    history::{Ending, PastState},
+};
 
 use super::Snapshot;
 
@@ -31,6 +34,12 @@ impl Snapshot {
     /// How the table was defined at the end of this state.
     pub fn past_definition(&self, state: TableId) -> Option<Arc<Table>> {
         self.read(|objects| objects.get(&ObjectKey::PastDefinition(state)))?.into_table()
+    }
+
+    /// The last definition of a dropped table that is kept. `REASSIGN OWNED` and `DROP OWNED` still change its rights.
+    pub fn dropped_definition(&self, origin: TableId) -> Option<Arc<Table>> {
+        let last = self.past_states().into_iter().rfind(|it| it.origin == origin && it.ended_by == Ending::Drop)?;
+        self.past_definition(last.id)
     }
 
     /// The table under which the committed rows of this one are listed. It is another if its transaction has cloned that.
