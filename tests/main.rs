@@ -85,6 +85,7 @@ mod scarcity;
 mod searches;
 mod security;
 mod sequences;
+mod serializable;
 mod sessions;
 mod shapes;
 mod shop;

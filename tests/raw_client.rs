@@ -280,8 +280,9 @@ async fn a_cancel_passes_over_begin_and_savepoint_to_the_statement_behind_them()
 async fn a_statement_behind_a_refused_begin_does_not_commit_by_itself() {
     let cluster = Cluster::start(1).await;
     let mut client = RawClient::connect(&cluster).await;
-    let replies = client.ask(&[b"QBEGIN ISOLATION LEVEL SERIALIZABLE\0", b"QCREATE TABLE t (a int)\0"]).await;
-    assert_eq!([replies, client.ask(&[]).await], ["E:0A000 Z:E", "E:25P02 Z:E"]);
+    let late = b"QSELECT 1; BEGIN ISOLATION LEVEL SERIALIZABLE\0";
+    let replies = client.ask(&[late, b"QCREATE TABLE t (a int)\0"]).await;
+    assert_eq!([replies, client.ask(&[]).await], ["T D:1 C:SELECT 1 E:25001 Z:E", "E:25P02 Z:E"]);
     assert_eq!(client.ask(&[b"QROLLBACK; SELECT * FROM t\0"]).await, "C:ROLLBACK E:42P01 Z:I");
 }
 

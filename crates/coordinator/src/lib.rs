@@ -31,6 +31,7 @@ mod rewrite;
 mod run;
 mod scope;
 mod sequences;
+mod serial;
 mod small_writes;
 mod stages;
 mod statement;

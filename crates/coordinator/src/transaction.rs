@@ -21,6 +21,7 @@ use crate::{
     listings::{most_segments_bytes, reserve_for},
     premises,
     sequences::NewCounters,
+    serial::Serial,
 };
 
 /// What kept rows take for each byte that they count for, with the copy that a statement or the commit makes.
@@ -47,6 +48,7 @@ const LEAST_ROWS_FOR_TURN: u64 = 256;
 pub struct Transaction {
     /// Unknown until it starts.
     pub read_only: Option<bool>,
+    pub serial: Serial,
     started_micros: Option<i64>,
     pin: Option<Arc<Pin>>,
     intent: Option<Intent>,
@@ -100,8 +102,9 @@ impl Mark {
 }
 
 impl Transaction {
-    /// Fixes `now()`, and whether it may write.
-    pub fn start(&mut self, read_only_by_default: bool) {
+    /// Fixes `now()`, whether it may write, and its isolation.
+    pub fn start(&mut self, read_only_by_default: bool, serializable_by_default: bool) {
+        self.serial.is_asked_for.get_or_insert(serializable_by_default);
         self.read_only.get_or_insert(read_only_by_default);
         self.fix_now();
     }
@@ -474,6 +477,9 @@ impl Transaction {
 
     /// It heeds a cancel and the timeout itself, wherever it can still make sure that nothing is saved.
     pub async fn commit(mut self, scope: &Scope) -> Result<()> {
+        if self.serial.has_locked && self.intent.is_none() {
+            self.intent = Some(Box::pin(scope.guard(scope.node.catalog.begin_write())).await?);
+        }
         if self.is_writing() && self.temporary.name().is_some() {
             Box::pin(scope.guard(self.apply_on_commit(&scope.node))).await?;
         }
@@ -504,6 +510,9 @@ impl Transaction {
         let premises =
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
+        let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
+        let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
+        changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
         if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
             changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));
         }

@@ -370,7 +370,7 @@ impl Session {
             }
             self.cursors.check_room(&cursor.name)?;
         }
-        self.transaction.work.start(self.settings.read_only);
+        self.transaction.work.start(self.settings.read_only, self.settings.is_serializable);
         self.transaction.is_one_statement =
             !self.is_in_script && !matches!(self.block, Block::Explicit { .. }) && !self.batch_writes();
         let request = self.request();

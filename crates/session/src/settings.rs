@@ -23,6 +23,7 @@ pub struct Settings {
     pub query_memory_kib: Option<u32>,
     /// Whether a transaction is, unless it says otherwise.
     pub read_only: bool,
+    pub is_serializable: bool,
     /// See `Environment::decimals`.
     pub decimals: bool,
     /// Neither later statements nor the adviser may learn from this session.
@@ -270,8 +271,13 @@ const SETTINGS: &[Setting] = &[
     Setting {
         name: "default_transaction_isolation",
         default: "repeatable read",
-        expected: "repeatable read, or a weaker level",
-        apply: |_, value| one_of(value, &["read uncommitted", "read committed"], "repeatable read"),
+        expected: "serializable, repeatable read, or a weaker level",
+        apply: |settings, value| {
+            let level = one_of(value, &["read uncommitted", "read committed", "repeatable read"], "repeatable read");
+            let level = level.or(one_of(value, &["serializable"], "serializable"))?;
+            settings.is_serializable = level == "serializable";
+            Some(level)
+        },
     },
     // Guards a session against its own writes, which is no measured gain. Off as in PostgreSQL, since sessions could
     // not write otherwise. Turn it on for reports. It is no right: the session can turn it off (journal 435, 767).

@@ -1,7 +1,7 @@
 use access::Login;
 use catalog::Ticket;
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Error, Result, Right, SqlState};
+use model::{Error, Result, Right, SqlState, TableId};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -35,6 +35,18 @@ impl UserTransaction {
             self.listing = Some(engine.system.transactions.list(&caller.environment, snapshot.clone()));
         }
         view
+    }
+
+    /// For a statement that has been bound.
+    pub fn note_reads(&mut self, tables: Vec<TableId>, locks_rows: bool) -> Result<()> {
+        if locks_rows && self.work.read_only == Some(true) {
+            let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
+        }
+        self.work.serial.named.extend(tables);
+        // A lock would end before the client has the rows of a query that is all of its transaction.
+        self.work.serial.has_locked |= locks_rows && (!self.is_one_statement || self.work.is_writing());
+        Ok(())
     }
 
     /// The user must have the right now, and still have it at the commit.

@@ -457,6 +457,10 @@ pub struct Bound {
     pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
     /// Whether it reads a relation of `pg_catalog` or `information_schema`.
     pub reads_catalog: bool,
+    /// The tables that it reads, also through views.
+    pub tables: Vec<model::TableId>,
+    /// Whether it has a FOR UPDATE or a FOR SHARE.
+    pub locks_rows: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -101,7 +101,7 @@ fn parameters_take_their_types_from_their_places() {
 fn what_we_lack_is_refused() {
     for text in [
         "WITH RECURSIVE r AS (SELECT * FROM s), s AS (SELECT 1) SELECT * FROM r",
-        "SELECT * FROM a FOR UPDATE",
+        "SELECT * FROM a FOR UPDATE SKIP LOCKED",
         "SELECT * INTO c FROM a",
         "SELECT * FROM a FETCH FIRST 2 ROWS ONLY OFFSET 1",
         "SELECT * FROM a FETCH FIRST (1 + 1) ROWS ONLY",

@@ -85,7 +85,7 @@ impl Session {
                 // A refusal leaves a failed block, or the statements that were sent behind it would each commit.
                 self.set_modes(modes)?;
                 self.transaction.work.is_interactive = true;
-                self.transaction.work.start(self.settings.read_only);
+                self.transaction.work.start(self.settings.read_only, self.settings.is_serializable);
                 "BEGIN"
             }
             SessionCommand::BeginStaged => {
@@ -194,6 +194,10 @@ impl Session {
         if name == SESSION_AUTHORIZATION {
             return Ok((SESSION_AUTHORIZATION, self.settings.session_user.as_deref().unwrap_or(self.login.name())));
         }
+        const ISOLATION: &str = "transaction_isolation";
+        if name == ISOLATION && self.transaction.work.serial.is_asked_for.unwrap_or(self.settings.is_serializable) {
+            return Ok((ISOLATION, "serializable"));
+        }
         let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
         if name == READ_ONLY { Ok((READ_ONLY, if read_only { "on" } else { "off" })) } else { self.settings.show(name) }
     }
@@ -209,7 +213,7 @@ impl Session {
             Block::Statement => {}
             Block::Batch | Block::Explicit { .. } => {
                 // The transaction has begun, so a new default for whether it may write is too late for it.
-                self.transaction.work.start(self.settings.read_only);
+                self.transaction.work.start(self.settings.read_only, self.settings.is_serializable);
                 let at_end = self.settings_at_end.get_or_insert_with(|| {
                     Box::new(SettingsAtEnd { on_commit: self.settings.clone(), on_rollback: self.settings.clone() })
                 });
@@ -224,14 +228,19 @@ impl Session {
 
     /// Every transaction reads one snapshot, which is at least what the weaker levels ask for.
     fn set_modes(&mut self, modes: &TransactionModes) -> Result<()> {
-        if modes.isolation == Some(Isolation::Serializable) {
-            return Err(Error::unsupported("SERIALIZABLE isolation").with_hint("Use REPEATABLE READ."));
-        }
         let has_savepoint = matches!(&self.block, Block::Explicit { savepoints, .. } if !savepoints.is_empty());
         let is_under_way = has_savepoint || self.transaction.work.pinned().is_some();
         if is_under_way && self.transaction.work.read_only == Some(true) && modes.read_only == Some(false) {
             let message = "transaction read-write mode must be set before any query or savepoint";
             return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+        }
+        if let Some(wanted) = modes.isolation.map(|level| level == Isolation::Serializable) {
+            let is_serializable = &mut self.transaction.work.serial.is_asked_for;
+            if is_under_way && wanted != is_serializable.unwrap_or(self.settings.is_serializable) {
+                let message = "the transaction's isolation level must be set before any query or savepoint";
+                return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+            }
+            *is_serializable = Some(wanted);
         }
         self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
         Ok(())

@@ -51,6 +51,8 @@ impl<'a> StatementBinder<'a> {
             needs: queries.resolver.needs.take(),
             partition_uses: queries.resolver.partition_uses.take(),
             reads_catalog: queries.reads_catalog(),
+            tables: queries.reads.tables,
+            locks_rows: queries.reads.locks_rows,
         })
     }
 

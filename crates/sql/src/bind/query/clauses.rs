@@ -106,8 +106,8 @@ impl QueryBinder<'_> {
             format_clause,
             pipe_operators,
         } = query;
+        self.note_locks(locks)?;
         refuse(&[
-            (!locks.is_empty(), "FOR UPDATE or FOR SHARE"),
             (for_clause.is_some(), "FOR XML, JSON or BROWSE"),
             (settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty(), "another dialect's clause"),
         ])?;

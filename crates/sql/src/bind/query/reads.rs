@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, Materialized, Result, SqlState, Table};
+use model::{Error, Materialized, Result, SqlState, Table, TableId};
+use sqlparser::ast;
 
-use super::QueryBinder;
+use super::{QueryBinder, refuse};
 use crate::{bind::resolve::Named, quote_full_name};
 
 #[derive(Default)]
@@ -16,10 +17,15 @@ pub struct Reads {
     unpopulated: Option<String>,
     /// Whether the statement reads files or a view in `shardline`.
     pub reads_as_caller: bool,
+    pub tables: Vec<TableId>,
+    pub locks_rows: bool,
 }
 
 impl QueryBinder<'_> {
     pub fn note_source(&mut self, named: &Named) {
+        if let Named::Table(table) = named {
+            self.reads.tables.push(table.id);
+        }
         match named {
             Named::System(_) => self.note_read_as_caller(),
             Named::Table(table)
@@ -29,6 +35,12 @@ impl QueryBinder<'_> {
             }
             _ => {}
         }
+    }
+
+    /// No row is locked. The commit checks all that the transaction has read instead, so OF and NOWAIT change nothing.
+    pub fn note_locks(&mut self, locks: &[ast::LockClause]) -> Result<()> {
+        self.reads.locks_rows |= !locks.is_empty() && self.resolver.defined_view.is_none();
+        refuse(&[(locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)), "SKIP LOCKED")])
     }
 
     pub fn note_read_as_caller(&mut self) {

@@ -1,0 +1,87 @@
+//! SERIALIZABLE and FOR UPDATE.
+
+use futures::future::join_all;
+use nix::sys::signal::Signal;
+
+use crate::harness::{Cluster, eventually};
+
+const SERIALIZABLE: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
+
+#[tokio::test]
+async fn a_writer_fails_if_what_it_has_read_has_changed() {
+    let cluster = Cluster::start(3).await;
+    let (one, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let make = "DROP TABLE IF EXISTS t, log, apart CASCADE; CREATE TABLE log (k int); CREATE TABLE apart (k int);
+        CREATE TABLE t (k int) PARTITION BY RANGE (k); CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (10);
+        INSERT INTO t VALUES (1); CREATE VIEW v AS SELECT k FROM low";
+    let (write, change) = ("INSERT INTO log VALUES (1)", "INSERT INTO t VALUES (2)");
+    // How it begins, what it does, what another commits meanwhile, and whether it fails.
+    let cases = [
+        (SERIALIZABLE, "SELECT count(*) FROM t", write, change, true),
+        (SERIALIZABLE, "SELECT * FROM v WHERE k = 2", write, change, true),
+        (SERIALIZABLE, "UPDATE t SET k = 3 WHERE k = 2", write, change, true),
+        (SERIALIZABLE, "SAVEPOINT s; SELECT * FROM t; ROLLBACK TO s", write, "DELETE FROM t", true),
+        (SERIALIZABLE, "SELECT * FROM t", write, "TRUNCATE t", true),
+        (SERIALIZABLE, "SELECT * FROM apart", write, "DROP TABLE apart", true),
+        (SERIALIZABLE, "SELECT * FROM apart", write, "ALTER TABLE apart ALTER k TYPE text", true),
+        (SERIALIZABLE, "SELECT * FROM t", "CREATE TABLE apart_too (k int)", change, true),
+        (SERIALIZABLE, "SELECT * FROM t", "SELECT 1", change, false),
+        (SERIALIZABLE, "SELECT * FROM t", write, "INSERT INTO apart VALUES (1); INSERT INTO log VALUES (2)", false),
+        (SERIALIZABLE, "SELECT * FROM apart; DROP TABLE apart", write, change, false),
+        ("BEGIN", "SELECT * FROM t", write, change, false),
+        ("BEGIN", "SELECT * FROM t FOR UPDATE", "SELECT 1", "UPDATE t SET k = 2", true),
+        ("BEGIN", "SELECT * FROM (SELECT * FROM v FOR SHARE NOWAIT) s", write, "DELETE FROM t", true),
+        ("BEGIN", "SELECT * FROM t; SELECT * FROM apart FOR UPDATE OF apart", write, change, true),
+        ("BEGIN", "SELECT * FROM t FOR UPDATE", "UPDATE t SET k = 5", write, false),
+        ("BEGIN", "SELECT * FROM t FOR UPDATE", "SELECT 1", write, false),
+    ];
+    for (begin, read, then, meanwhile, fails) in cases {
+        one.run(make).await;
+        one.run(&format!("{begin}; {read}; {then}")).await;
+        other.run(meanwhile).await;
+        if fails {
+            assert_eq!(one.state("COMMIT").await, "40001", "{read}; {meanwhile}");
+            assert_eq!(other.row("SELECT count(*) FROM log").await, "0");
+        } else {
+            one.run("COMMIT").await;
+        }
+    }
+
+    one.run("SET default_transaction_isolation = 'serializable'").await;
+    assert_eq!(one.row("SHOW transaction_isolation").await, "serializable");
+    one.run(&format!("BEGIN; SELECT * FROM t; {write}")).await;
+    other.run(change).await;
+    assert_eq!(one.state("COMMIT").await, "40001");
+    one.run("BEGIN; SET TRANSACTION ISOLATION LEVEL READ COMMITTED").await;
+    assert_eq!(one.row("SHOW transaction_isolation").await, "repeatable read");
+    assert_eq!(one.state("SELECT * FROM t; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").await, "25001");
+    assert_eq!(other.state("BEGIN READ ONLY; SELECT * FROM t FOR UPDATE").await, "25006");
+}
+
+/// Each transaction adds the number of rows that it sees. Under one snapshot alone, two would add the same number.
+#[tokio::test]
+async fn counting_writers_never_add_the_same_number_while_a_node_dies() {
+    let cluster = Cluster::start(4).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE TABLE numbers (n bigint); CREATE TABLE guard AS SELECT 1 AS k").await;
+    let count = async || admin.row("SELECT count(*) FROM numbers").await.parse::<u32>().unwrap();
+    let writer = async |(node, begin): (usize, &str)| {
+        let (client, mut confirmed) = (cluster.connect(node).await, 0);
+        while confirmed < 15 {
+            let text = format!("{begin}; INSERT INTO numbers SELECT count(*) FROM numbers; COMMIT");
+            match client.simple_query(&text).await {
+                Ok(_) => confirmed += 1,
+                Err(_) => client.run("ROLLBACK").await,
+            }
+        }
+    };
+    let locking = "BEGIN; SELECT * FROM guard FOR UPDATE";
+    let writers = join_all([(1, SERIALIZABLE), (2, SERIALIZABLE), (3, locking), (1, locking)].map(writer));
+    let death = async {
+        eventually("some have committed", async || count().await >= 5).await;
+        cluster.signal(4, Signal::SIGKILL);
+    };
+    tokio::join!(writers, death);
+    let checks = "SELECT count(*) >= 60, count(DISTINCT n) = count(*), max(n) = count(*) - 1 FROM numbers";
+    assert_eq!(admin.row(checks).await, "t|t|t");
+}
