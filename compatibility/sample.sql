@@ -158,7 +158,7 @@ CREATE DERIVED TABLE by_day AS SELECT day, id, price FROM every_type DISTRIBUTED
 CREATE USER plain PASSWORD 'the password of plain';
 CREATE ROLE first LOGIN PASSWORD 'the password of first' CREATEROLE;
 CREATE SCHEMA own AUTHORIZATION first;
-GRANT SELECT ON owners TO first;
+GRANT SELECT, UPDATE (name) ON owners TO first;
 ALTER TABLE owners ENABLE ROW LEVEL SECURITY;
 CREATE POLICY own ON owners FOR SELECT TO first USING (name = current_user);
 CREATE POLICY few ON owners AS RESTRICTIVE USING (id < 100)

@@ -24,7 +24,7 @@ HERE = Path(__file__).resolve().parent
 STORED_FORMATS = ("catalog", "segment", "launcher", "backup")
 SYSTEM_VIEWS = (
     "advice", "definitions", "memory", "moves", "nodes", "queries", "replication", "shards", "tables", "transactions",
-    "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups",
+    "users", "roles", "bookmarks", "derived", "history", "locations", "resource_groups", "audit",
     "subscriptions", "past_states",
 )
 

@@ -8,6 +8,7 @@ mod admission;
 mod advice;
 mod alter;
 mod alter_in_place;
+mod audit;
 mod backup;
 mod batches;
 mod benchmarks;

@@ -161,6 +161,19 @@ def test_a_driver_without_a_handshake_is_told_that_a_restart_ended_its_session(c
     assert ids() == []
 
 
+def test_a_text_of_several_statements_does_not_append_to_iceberg(cluster, tmp_path):
+    with adbc(cluster, autocommit=True) as connection, connection.cursor() as cursor:
+        cursor.execute(f"CREATE LOCATION appended URL '{tmp_path}'")
+        cursor.fetchall()
+        append = f"COPY (SELECT 1 AS id) TO '{tmp_path}/t' (FORMAT iceberg)"
+        with pytest.raises(Error, match="transaction"):
+            cursor.execute(f"{append}; SELECT 1 / 0")
+        cursor.execute(append)
+        cursor.fetchall()
+        cursor.execute(f"SELECT count(*) FROM read_iceberg('{tmp_path}/t')")
+        assert cursor.fetchall() == [(1,)]
+
+
 def test_a_commit_that_is_repeated_gets_its_first_outcome(cluster, ids):
     client, other = (Client(cluster, Raw.channel_to(cluster)) for _ in range(2))
     client.update("INSERT INTO t VALUES (1)", transaction := client.begin())

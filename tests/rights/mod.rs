@@ -1,6 +1,7 @@
 //! Roles, owners and grants.
 
 mod backups;
+mod columns;
 mod functions;
 mod open_transactions;
 mod other_names;

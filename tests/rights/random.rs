@@ -126,10 +126,55 @@ const CHOICES: &[(&str, &[&str])] = &[
     ("$RETURNED", &["1", "k", "*"]),
 ];
 
+/// These go before `CHOICES`.
+const ON_COLUMNS: &[(&str, &[&str])] = &[
+    ("$STATEMENT", &["$NARROWING", "$NARROWING", "$NARROWING", "$NAMING", "$NAMING", "$NAMING", "$USING", "$MANAGING"]),
+    (
+        "$NARROWING",
+        &[
+            "RESET ROLE; GRANT $NARROW ($COLUMNS) ON $RELATION TO $GRANTEE",
+            "RESET ROLE; GRANT SELECT ($COLUMNS), $NARROW ($FIELD) ON $RELATION TO $ROLE $OPTION",
+            "RESET ROLE; GRANT ALL ($FIELD) ON $RELATION TO $ROLE",
+            "RESET ROLE; GRANT DELETE, SELECT ($FIELD) ON $TABLE TO $ROLE",
+            "RESET ROLE; REVOKE $NARROW ON $RELATION FROM $GRANTEE $CASCADE",
+            "GRANT $NARROW ($FIELD) ON $RELATION TO $GRANTEE",
+            "REVOKE $ONLY $NARROW ($FIELD) ON $RELATION FROM $GRANTEE $CASCADE",
+        ],
+    ),
+    (
+        "$NAMING",
+        &[
+            "SELECT $FIELD FROM $RELATION",
+            "SELECT $FIELD FROM $RELATION WHERE $FIELD > 0 ORDER BY $FIELD",
+            "SELECT 1 FROM (SELECT * FROM $RELATION) x",
+            "SELECT p FROM $RELATION x (p, q)",
+            "SELECT to_json(x) FROM $RELATION x",
+            "SELECT 1 FROM $RELATION x JOIN $RELATION y USING ($FIELD)",
+            "SELECT 1 FROM $RELATION x NATURAL JOIN (SELECT 1 AS $FIELD) y",
+            "WITH w AS (SELECT $FIELD FROM $RELATION) SELECT * FROM w, w x",
+            "SELECT sum($FIELD) OVER (ORDER BY $FIELD) FROM $RELATION",
+            "SELECT (SELECT x.$FIELD) FROM $RELATION x",
+            "INSERT INTO $TABLE ($FIELD) VALUES (1)",
+            "INSERT INTO $TABLE VALUES (1) RETURNING $FIELD",
+            "INSERT INTO $TABLE DEFAULT VALUES",
+            "UPDATE $TABLE SET $FIELD = 1 WHERE $FIELD = 5 RETURNING $FIELD",
+            "UPDATE $TABLE SET $FIELD = $FIELD",
+            "DELETE FROM $TABLE WHERE $FIELD = 9",
+            "MERGE INTO $TABLE x USING (SELECT 1 AS j) y ON x.$FIELD = j WHEN NOT MATCHED THEN INSERT ($FIELD) VALUES (1)",
+        ],
+    ),
+    ("$NARROW", &["SELECT", "SELECT", "INSERT", "UPDATE"]),
+    ("$COLUMNS", &["$FIELD", "k, n"]),
+    ("$FIELD", &["k", "n"]),
+];
+
 /// PostgreSQL sorts some lists by OID, so the order of their items does not count.
 pub const GRANTS: &str = "SELECT concat_ws(' ', name, pg_get_userbyid(owner), acl IS NULL, item) FROM (
         SELECT nspname || '.' || relname AS name, relowner AS owner, relacl::text[] AS acl
         FROM pg_class JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname ~ '#$' AND relkind IN ('r', 'v', 'm')
+        UNION ALL SELECT concat_ws('.', nspname, relname, attname), relowner, attacl::text[]
+        FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+        WHERE nspname ~ '#$' AND attacl IS NOT NULL
         UNION ALL SELECT nspname, nspowner, nspacl::text[] FROM pg_namespace WHERE nspname ~ '#$'
         UNION ALL SELECT defaclnamespace::regnamespace::text || defaclobjtype::text, defaclrole, defaclacl::text[]
         FROM pg_default_acl WHERE pg_get_userbyid(defaclrole) ~ '#$'
@@ -149,6 +194,13 @@ const ANSWERS: &[&str] = &[
         FROM pg_roles a, pg_roles b, unnest(ARRAY['USAGE', 'MEMBER', 'MEMBER WITH ADMIN OPTION']) p
         WHERE a.rolname ~ '#$' AND b.rolname ~ '#$'",
     "SELECT * FROM information_schema.table_privileges WHERE table_schema ~ '#$'",
+    "SELECT rolname, nspname, relname, p, has_any_column_privilege(r.oid, c.oid, p),
+            has_column_privilege(r.oid, c.oid, 'k', p), has_column_privilege(r.oid, c.oid, 2::int2, p)
+        FROM pg_roles r, pg_class c JOIN pg_namespace n ON n.oid = relnamespace,
+            unnest(ARRAY['select', 'INSERT', 'UPDATE WITH GRANT OPTION']) p
+        WHERE rolname ~ '#$' AND nspname ~ '#$' AND relkind IN ('r', 'v')",
+    "SELECT DISTINCT grantor, grantee, table_schema, table_name, column_name, privilege_type
+        FROM information_schema.column_privileges WHERE table_schema ~ '#$'",
     "SELECT * FROM information_schema.role_table_grants WHERE table_schema ~ '#$'",
     "SELECT table_schema, table_name FROM information_schema.tables WHERE table_schema ~ '#$'",
     "SELECT schema_name, schema_owner FROM information_schema.schemata WHERE schema_name ~ '#$'",
@@ -180,6 +232,16 @@ pub async fn sorted(client: &Client, sql: &str) -> Vec<String> {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn random_grants_agree_with_postgres() {
+    agree_with_postgres(CHOICES).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn random_grants_on_columns_agree_with_postgres() {
+    agree_with_postgres(&[ON_COLUMNS, CHOICES].concat()).await;
+}
+
+async fn agree_with_postgres(grammar: &[(&str, &[&str])]) {
     let (server, cluster) = (PrivatePostgres::start().unwrap(), Cluster::start(1).await);
     let dsn = format!("postgresql://shardline:{}@{}/postgres", cluster.password(), cluster.node(1).sql);
     let (postgres, ours) = (Client::connect(&server.dsn()).await.unwrap(), Client::connect(&dsn).await.unwrap());
@@ -200,7 +262,7 @@ async fn random_grants_agree_with_postgres() {
         on_both(&log).await;
         for step in 0..STEPS {
             let role = own(["a#", "a#", "b#", "b#", "c#", "d#", "NONE"].choose(random).unwrap());
-            let sql = own(&expanded("$STATEMENT".into(), CHOICES, random)).replace('@', &step.to_string());
+            let sql = own(&expanded("$STATEMENT".into(), grammar, random)).replace('@', &step.to_string());
             on_both(&format!("SET ROLE {role}")).await;
             let is_grant = (sql.starts_with("GRANT") || sql.starts_with("REVOKE")) && sql.contains(" ON ");
             let found = outcome(&ours, &sql).await;

@@ -1,6 +1,6 @@
 //! Whether a statement may run. Every path to a table's rows or definition comes through here.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use catalog::Snapshot;
 use model::{
@@ -9,7 +9,7 @@ use model::{
     role::{Actor, EVERYBODY, RoleId, Roles, denied},
     temporary::is_temporary,
 };
-use sql::rights::{Need, Newer, Secured, Terms};
+use sql::rights::{Extent, Need, Newer, Secured, Terms};
 
 const NO_ROLE: RoleId = RoleId::MAX;
 
@@ -121,6 +121,11 @@ pub fn under_latest_rights(mut dropped: Arc<Table>, latest: &Snapshot) -> Arc<Ta
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
     let owner_of_view = role.map(|id| actor.other(id));
     let (actor, kind, name) = (owner_of_view.as_ref().unwrap_or(actor), need.object.kind_name(), &need.name);
+    let acl = &match need.extent {
+        Extent::Whole => Cow::Borrowed(&**acl),
+        Extent::AnyColumn => acl.of_any_column(),
+        Extent::Column(position) => acl.of_column(position),
+    };
     let (is_met, refusal) = match need.privileges {
         None => (actor.role.right >= Right::Write || actor.owns(acl), "must be owner of"),
         Some(wanted @ Privileges::SET_SEQUENCES) => {

@@ -1,5 +1,7 @@
 //! GRANT and REVOKE, default privileges, and new owners. They commit with their transaction, like any other change.
 
+mod columns;
+
 use std::sync::Arc;
 
 use catalog::{Change, Snapshot};
@@ -86,7 +88,7 @@ impl<'a> Edit<'a> {
                     _ if !identity.standing_for(from)?.contains(&self.acl.owner) => {}
                     Secured::Database => {}
                     Secured::Schema(_) => self.set_owner(to)?,
-                    Secured::Table(_) | Secured::Sequence(_) | Secured::View(_) => self.hand_to(owner),
+                    Secured::Table(_) | Secured::Sequence(_) | Secured::View(_) => self.acl.hand_to(owner),
                 }
                 Ok(())
             }
@@ -104,21 +106,35 @@ impl<'a> Edit<'a> {
         {
             return self.grant_on_columns_sequences(granting);
         }
-        let (kind, actor) = (self.object.kind(), &self.identity.actor);
-        let wanted = granting.privileges.unwrap_or(kind.privileges());
-        let mut list = self.list(self.acl.owner, self.acl.items(kind).into());
+        if granting.privileges != Some(Privileges::NONE) {
+            let kind = self.object.kind();
+            let mut list = self.list(self.acl.owner, self.acl.items(kind).into());
+            let (grantor, privileges) = self.grantor(granting, &list, granting.privileges, kind.privileges())?;
+            self.change_list(&mut list, granting, grantor, privileges)?;
+            self.acl.grants = Some(list.items);
+        }
+        self.grant_on_columns(granting)
+    }
+
+    /// In whose name the actor grants, and what. `named` is None for ALL.
+    fn grantor(
+        &self,
+        granting: &Granting,
+        list: &GrantList,
+        named: Option<Privileges>,
+        all: Privileges,
+    ) -> Result<(RoleId, Privileges)> {
+        let (wanted, actor) = (named.unwrap_or(all), &self.identity.actor);
         let (grantor, privileges) = match granting.grantor.as_ref().map(|it| self.identity.role(it)).transpose()? {
             Some(named) if self.is_restoring() => (named.id, wanted),
             Some(named) if named.id != actor.role.id => return Err(Error::unsupported("GRANTED BY another role")),
             _ => list.best_grantor(wanted),
         };
         // PostgreSQL only warns, and a script then goes on as if the privilege had been revoked.
-        if privileges.is_empty() || granting.privileges.is_some_and(|named| named != privileges) {
+        if privileges.is_empty() || named.is_some_and(|named| named != privileges) {
             return Err(self.refusal("permission denied for").with_detail("It takes the owner, or the grant option."));
         }
-        self.change_list(&mut list, granting, grantor, privileges)?;
-        self.acl.grants = Some(list.items);
-        Ok(())
+        Ok((grantor, privileges))
     }
 
     /// Only UPDATE is recorded, without a grant option. The privileges on the table stand for the others.
@@ -183,15 +199,23 @@ impl<'a> Edit<'a> {
     /// What DROP OWNED does to the objects that stay.
     fn forget(&mut self, roles: &[RoleName]) -> Result<()> {
         let (ids, grantees) = (self.identity.standing_for(roles)?, roles.to_vec());
-        let all =
-            Granting { revokes: true, privileges: None, grantees, grant_option: false, grantor: None, cascade: true };
+        let (privileges, columns) = (None, Vec::new());
+        let all = Granting {
+            revokes: true,
+            privileges,
+            columns,
+            grantees,
+            grant_option: false,
+            grantor: None,
+            cascade: true,
+        };
         self.acl.defaults.retain(|it| !ids.contains(&it.creator));
         self.acl.defaults.clone().iter().try_for_each(|it| self.change_defaults(it.creator, it.kind, &all))?;
         if matches!(self.object, Secured::Table(_)) && self.identity.actor.owns(&self.acl) {
             self.grant_on_columns_sequences(&all)?;
         }
         let names_one = |item: &AclItem| ids.contains(&item.grantee) || ids.contains(&item.grantor);
-        if self.acl.grants.iter().flatten().any(names_one) { self.grant(&all) } else { Ok(()) }
+        if self.acl.recorded().any(names_one) { self.grant(&all) } else { Ok(()) }
     }
 
     /// Nobody can give an object to a role that they could not have become, and created it as.
@@ -223,18 +247,8 @@ impl<'a> Edit<'a> {
         if self.is_restoring() && !was_there {
             self.acl.grants = None;
         }
-        self.hand_to(owner.id);
+        self.acl.hand_to(owner.id);
         Ok(())
-    }
-
-    fn hand_to(&mut self, owner: RoleId) {
-        let old = std::mem::replace(&mut self.acl.owner, owner);
-        let new = |id| if id == old { owner } else { id };
-        if let Some(grants) = &mut self.acl.grants {
-            for item in std::mem::take(grants) {
-                AclItem { grantee: new(item.grantee), grantor: new(item.grantor), ..item }.add_to(grants);
-            }
-        }
     }
 
     fn refusal(&self, start: &str) -> Error {

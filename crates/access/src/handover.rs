@@ -91,6 +91,7 @@ fn is_shared(snapshot: &Snapshot, view: &Arc<View>) -> bool {
     while !layer.is_empty() {
         for acl in layer.iter().map(|view| acl_of(snapshot, view)) {
             if acl
+                .of_any_column()
                 .items(Kind::Table)
                 .iter()
                 .any(|it| it.grantee != acl.owner && it.privileges.contains(Privileges::SELECT))
@@ -136,7 +137,7 @@ fn sight(snapshot: &Snapshot, source: &ViewSource, owner: &Actor) -> Option<(Arc
         governing.filter(|(_, it)| it.is_permissive == is_permissive).map(|(name, _)| name.clone()).collect()
     };
     let sight = Sight {
-        may_select: owner.privileges(Kind::Table, &acl).contains(Privileges::SELECT),
+        may_select: owner.privileges(Kind::Table, &acl.of_any_column()).contains(Privileges::SELECT),
         is_closed: partition.iter().flat_map(|it| &it.properties.row_security).any(|it| it.restricts(owner, &acl)),
         policies: table.restricts(owner).then(|| [true, false].map(applying)),
     };

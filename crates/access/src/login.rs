@@ -51,10 +51,14 @@ pub struct Authenticator {
     cut_off: parking_lot::Mutex<Option<Instant>>,
     hashing: Arc<Mutex<()>>,
     throttle: Throttle,
+    on_attempt: OnAttempt,
 }
 
+/// It hears of each login with a password: the name that was given, the client's address, and why it was refused.
+type OnAttempt = Box<dyn Fn(&str, IpAddr, Option<&Error>) + Send + Sync>;
+
 impl Authenticator {
-    pub fn new(catalog: Catalog, has_secret: bool) -> Self {
+    pub fn new(catalog: Catalog, has_secret: bool, on_attempt: OnAttempt) -> Self {
         Self {
             catalog,
             has_secret,
@@ -62,6 +66,7 @@ impl Authenticator {
             cut_off: Default::default(),
             hashing: Arc::default(),
             throttle: Throttle::new(),
+            on_attempt,
         }
     }
 
@@ -117,8 +122,10 @@ impl Authenticator {
 
     /// Every password is checked through here.
     async fn attempt_login<T>(&self, user: &str, from: IpAddr, check: impl Future<Output = Result<T>>) -> Result<T> {
-        self.throttle.attempt(from, user, check).await.inspect_err(|error| {
-            let user = &user[..user.floor_char_boundary(LOGGED_NAME_BYTES)];
+        let outcome = self.throttle.attempt(from, user, check).await;
+        let user = &user[..user.floor_char_boundary(LOGGED_NAME_BYTES)];
+        (self.on_attempt)(user, from, outcome.as_ref().err());
+        outcome.inspect_err(|error| {
             tracing::warn!(%from, ?user, state = error.state.as_str(), "a login was refused");
         })
     }

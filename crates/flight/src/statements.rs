@@ -322,6 +322,7 @@ impl<'a> Call<'a> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
         self.check_transaction(session, statements.iter().any(Parsed::writes))?;
+        session.start_text(statements.len());
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {

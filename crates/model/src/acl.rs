@@ -2,6 +2,7 @@
 
 use std::{
     borrow::Cow,
+    collections::BTreeMap,
     ops::{BitAnd, BitOr, Sub},
     sync::Arc,
 };
@@ -14,12 +15,53 @@ use crate::{
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredAcl", into = "StoredAcl")]
 pub struct Acl {
     pub owner: RoleId,
     /// None until the first GRANT or REVOKE: see `Kind::first_grants`.
     pub grants: Option<Vec<AclItem>>,
     /// Only a schema and the database have any.
     pub defaults: Vec<DefaultGrants>,
+    /// The grants on single columns of a table or a view, by their positions. No list is empty.
+    pub columns: BTreeMap<usize, Vec<AclItem>>,
+}
+
+/// It was frozen before there were grants on columns.
+#[derive(Serialize, Deserialize)]
+struct StoredAcl {
+    owner: RoleId,
+    grants: StoredGrants,
+    defaults: Vec<DefaultGrants>,
+}
+
+/// The first two variants were an `Option`.
+#[derive(Serialize, Deserialize)]
+enum StoredGrants {
+    First,
+    Listed(Vec<AclItem>),
+    WithColumns(Option<Vec<AclItem>>, BTreeMap<usize, Vec<AclItem>>),
+}
+
+impl From<Acl> for StoredAcl {
+    fn from(Acl { owner, grants, defaults, columns }: Acl) -> Self {
+        let grants = match grants {
+            _ if !columns.is_empty() => StoredGrants::WithColumns(grants, columns),
+            None => StoredGrants::First,
+            Some(items) => StoredGrants::Listed(items),
+        };
+        Self { owner, grants, defaults }
+    }
+}
+
+impl From<StoredAcl> for Acl {
+    fn from(StoredAcl { owner, grants, defaults }: StoredAcl) -> Self {
+        let (grants, columns) = match grants {
+            StoredGrants::First => (None, BTreeMap::new()),
+            StoredGrants::Listed(items) => (Some(items), BTreeMap::new()),
+            StoredGrants::WithColumns(grants, columns) => (grants, columns),
+        };
+        Self { owner, grants, defaults, columns }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,6 +115,9 @@ impl Privileges {
     pub const SET_SEQUENCES: Self = Self(1 << 14);
     /// Of a role, as `pg_has_role` asks. No list has it.
     pub const MEMBER: Self = Self(1 << 15);
+
+    /// Those that can be granted on single columns.
+    pub const OF_COLUMNS: Self = Self(Self::INSERT.0 | Self::SELECT.0 | Self::UPDATE.0 | Self::REFERENCES.0);
 
     const NAMES: [(Self, &str, char); 13] = [
         (Self::INSERT, "INSERT", 'a'),
@@ -206,7 +251,7 @@ impl Default for Acl {
 
 impl Acl {
     pub fn owned_by(owner: RoleId) -> Self {
-        Self { owner, grants: None, defaults: Vec::new() }
+        Self { owner, grants: None, defaults: Vec::new(), columns: BTreeMap::new() }
     }
 
     /// That of a schema, or else of the database, for which the catalog has none.
@@ -248,11 +293,57 @@ impl Acl {
         for item in self.grants.iter_mut().flatten() {
             item.privileges = item.privileges & other.held_by(Kind::Table, item.grantee);
         }
+        for (at, items) in &mut self.columns {
+            let allowed = other.of_column(*at);
+            items.iter_mut().for_each(|it| it.privileges = it.privileges & allowed.held_by(Kind::Table, it.grantee));
+        }
+    }
+
+    /// A table's grants, as if those on this column were on the table too.
+    pub fn of_column(&self, position: usize) -> Cow<'_, Self> {
+        self.with(self.columns.get(&position).into_iter())
+    }
+
+    /// As `of_column`, with the grants on all columns.
+    pub fn of_any_column(&self) -> Cow<'_, Self> {
+        self.with(self.columns.values())
+    }
+
+    fn with<'a>(&self, lists: impl Iterator<Item = &'a Vec<AclItem>>) -> Cow<'_, Self> {
+        let mut added = lists.flatten().peekable();
+        if added.peek().is_none() {
+            return Cow::Borrowed(self);
+        }
+        let mut grants = self.items(Kind::Table).into_owned();
+        added.for_each(|item| item.add_to(&mut grants));
+        Cow::Owned(Self { grants: Some(grants), ..Self::owned_by(self.owner) })
+    }
+
+    /// The grants on the object, if it has recorded any, and those on its columns.
+    pub fn recorded(&self) -> impl Iterator<Item = &AclItem> {
+        self.grants.iter().chain(self.columns.values()).flatten()
+    }
+
+    /// Keeps those of `recorded` that pass.
+    pub fn retain(&mut self, stays: impl Fn(&AclItem) -> bool) {
+        self.grants.iter_mut().chain(self.columns.values_mut()).for_each(|items| items.retain(&stays));
+        self.columns.retain(|_, items| !items.is_empty());
+    }
+
+    /// The new owner takes the old one's place in all grants.
+    pub fn hand_to(&mut self, owner: RoleId) {
+        let old = std::mem::replace(&mut self.owner, owner);
+        let new = |id| if id == old { owner } else { id };
+        for items in self.grants.iter_mut().chain(self.columns.values_mut()) {
+            for item in std::mem::take(items) {
+                AclItem { grantee: new(item.grantee), grantor: new(item.grantor), ..item }.add_to(items);
+            }
+        }
     }
 
     /// Those that cannot be dropped while it stands. Some come more than once.
     pub fn roles(&self) -> impl Iterator<Item = RoleId> {
-        let items = self.grants.iter().chain(self.defaults.iter().map(|it| &it.grants)).flatten();
+        let items = self.recorded().chain(self.defaults.iter().flat_map(|it| &it.grants));
         let named = items.flat_map(|it| [it.grantee, it.grantor]).chain(self.defaults.iter().map(|it| it.creator));
         named.chain([self.owner]).filter(|&id| id != EVERYBODY)
     }

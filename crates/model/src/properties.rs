@@ -242,6 +242,9 @@ impl Properties {
             missing_partitions,
             missing_values,
         } = self;
+        if acl.as_ref().is_some_and(|acl| !acl.columns.is_empty()) {
+            return ClusterVersion::V9;
+        }
         if !missing_values.is_empty() {
             return ClusterVersion::V7;
         }

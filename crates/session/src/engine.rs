@@ -28,9 +28,13 @@ impl Engine {
         let Coordinator { catalog, governor, .. } = &coordinator;
         let limiter = Arc::new(RequestLimiter::new(governor));
         let answers = transport::share_of_descriptors(ANSWERS_DESCRIPTORS_DIVISOR);
+        let has_secret = transport.has_secret();
+        let system = System::start(transport, catalog.clone(), governor.clone(), limiter.clone());
+        let history = system.history.clone();
+        let note_login = move |user: &str, from, error: Option<&model::Error>| history.note_login(user, from, error);
         Arc::new(Self {
-            authenticator: Authenticator::new(catalog.clone(), transport.has_secret()),
-            system: System::start(transport, catalog.clone(), governor.clone(), limiter.clone()).into(),
+            authenticator: Authenticator::new(catalog.clone(), has_secret, Box::new(note_login)),
+            system: system.into(),
             client_quotas: ClientQuotas::new(governor, limiter.clone(), answers),
             turns: Turns::new(coordinator.workers),
             limiter,

@@ -23,6 +23,8 @@ use crate::{
     statement::Request, transaction::UserTransaction, turns::in_turn,
 };
 
+const ISOLATION: &str = "transaction_isolation";
+
 /// One client connection: its settings and its transaction. Dropping it, or a call in progress, undoes its work.
 pub struct Session {
     pub(crate) engine: Arc<Engine>,
@@ -292,9 +294,10 @@ impl Session {
         }
     }
 
-    /// The statements up to `end_batch` come from one text, and so may declare cursors without a BEGIN.
-    pub fn start_script(&mut self) {
-        self.is_in_script = true;
+    /// The statements up to `end_batch` come from one text. If they are several, they may declare cursors without a BEGIN,
+    /// and none may commit by itself.
+    pub fn start_text(&mut self, statements: usize) {
+        self.is_in_script = statements > 1;
     }
 
     pub async fn end_batch(&mut self) -> Result<()> {
@@ -441,8 +444,12 @@ impl Session {
         }
     }
 
+    fn is_serializable(&self) -> bool {
+        self.transaction.work.serial.is_asked_for.unwrap_or(self.settings.is_serializable)
+    }
+
     fn request(&self) -> Request {
-        let settings = self.settings.clone();
+        let (settings, is_serializable) = (self.settings.clone(), self.is_serializable());
         Request {
             role_ids: self.settings.role_ids,
             fits_decimals: self.fits_decimals,
@@ -454,7 +461,10 @@ impl Session {
                 environment: self.environment(),
                 user_id: self.login.user_id(),
                 is_hidden: self.is_hidden,
-                settings: Box::new(move || settings.all().map(|(name, value)| (name.into(), value.into())).collect()),
+                settings: Box::new(move || {
+                    let shown = |name, value| if is_serializable && name == ISOLATION { "serializable" } else { value };
+                    settings.all().map(|(name, value)| (name.into(), shown(name, value).into())).collect()
+                }),
                 cursors: self.cursors.list(),
                 warn: self.warn.clone(),
             },

@@ -71,6 +71,7 @@ impl Request {
         let Self { engine, login, caller, .. } = self;
         let (scope, history) = (&caller.scope, &engine.system.history);
         let mut record = history.begin(caller, parsed.text());
+        parsed.audited_as().into_iter().for_each(|kind| record.audit_as(kind));
         let bound = async {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;

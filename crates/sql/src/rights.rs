@@ -48,6 +48,7 @@ pub struct Need {
     /// None asks for ownership.
     pub privileges: Option<Privileges>,
     pub object: Secured,
+    pub extent: Extent,
     pub name: String,
     /// As the statement's snapshot has them.
     pub terms: Terms,
@@ -55,6 +56,15 @@ pub struct Need {
     pub newer_terms: Option<Terms>,
     /// Whether row policies hold for the role.
     pub is_policed: bool,
+}
+
+/// Which grants on a table or a view meet a need, beside those on the whole of it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Extent {
+    Whole,
+    AnyColumn,
+    /// By its position.
+    Column(usize),
 }
 
 /// What decides a need in one state of the catalog.
@@ -209,6 +219,8 @@ pub struct Granting {
     pub revokes: bool,
     /// None is ALL.
     pub privileges: Option<Privileges>,
+    /// Further privileges, each on these columns.
+    pub columns: Vec<(Option<Privileges>, Vec<String>)>,
     pub grantees: Vec<RoleName>,
     /// To revoke it leaves the privilege.
     pub grant_option: bool,

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use model::{
-    Properties,
+    Properties, TableColumn,
     acl::{Acl, AclItem, Privileges},
     role::{Attribute, Role, RoleId, Roles},
 };
@@ -42,10 +42,14 @@ pub fn role_additions(role: &Role, roles: &Roles) -> String {
 }
 
 /// `name` is SQL already.
-pub fn relation_rights(name: &str, properties: &Properties, roles: &Roles) -> String {
+pub fn relation_rights(name: &str, properties: &Properties, columns: &[TableColumn], roles: &Roles) -> String {
     let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { "TABLE" });
     let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
-    [owner].into_iter().chain(grants(&format!("{kind} {name}"), acl, roles)).join(";\n")
+    let object = format!("{kind} {name}");
+    let of_column = |(&at, items): (&usize, &Vec<AclItem>)| {
+        grants_of(items, &format!(" ({})", quote(&columns[at].name)), &object, roles)
+    };
+    [owner].into_iter().chain(grants(&object, acl, roles)).chain(acl.columns.iter().flat_map(of_column)).join(";\n")
 }
 
 /// The grants on the sequences of the table's own columns.
@@ -97,10 +101,17 @@ pub fn container_rights(schema: Option<&str>, acl: &Acl, roles: &Roles) -> Strin
 
 fn grants(object: &str, acl: &Acl, roles: &Roles) -> Vec<String> {
     let Some(items) = &acl.grants else { return Vec::new() };
-    let mut statements = vec![format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_text(roles, acl.owner))];
+    let revoke = format!("REVOKE ALL ON {object} FROM PUBLIC, {}", role_text(roles, acl.owner));
+    [vec![revoke], grants_of(items, "", object, roles)].concat()
+}
+
+/// `column` follows the name of each privilege.
+fn grants_of(items: &[AclItem], column: &str, object: &str, roles: &Roles) -> Vec<String> {
+    let mut statements = Vec::new();
     for (AclItem { grantee, grantor, privileges }, option) in items.iter().cartesian_product(["", " WITH GRANT OPTION"])
     {
-        let names = privileges.each().filter(|it| it.2 != option.is_empty()).map(|it| it.0).join(", ");
+        let names =
+            privileges.each().filter(|it| it.2 != option.is_empty()).map(|it| format!("{}{column}", it.0)).join(", ");
         let [grantee, grantor] = [grantee, grantor].map(|&id| role_text(roles, id));
         let grant = format!("GRANT {names} ON {object} TO {grantee}{option} GRANTED BY {grantor}");
         statements.extend((!names.is_empty()).then_some(grant));

@@ -1,4 +1,4 @@
-//! The statements that have ended on this node, kept on its disk: its part of `shardline.history`.
+//! The statements that have ended on this node, kept on its disk: its part of `shardline.history`, and of `shardline.audit`.
 //!
 //! They are lines of JSON, so that any later build can read them. Nothing is synced, and no statement waits for a write.
 
@@ -14,10 +14,11 @@ use catalog::Catalog;
 use memory::{Governor, TheNode};
 use model::{Error, Result};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::Notify;
 
 use crate::{
+    audit::Event,
     ended::Ended,
     entry::Entry,
     listing::{Chooser, Listed, Part},
@@ -37,6 +38,9 @@ const GATHER_FOR: Duration = Duration::from_millis(200);
 /// While the disk hangs, this much waits, and further statements are not kept.
 const WAITING_BYTES: usize = 512 << 10;
 
+/// The same for each folder of events.
+const WAITING_EVENT_BYTES: usize = 256 << 10;
+
 /// A search tests its condition on this much at a time.
 const BATCH_BYTES: usize = 128 << 10;
 
@@ -44,6 +48,7 @@ const BATCH_BYTES: usize = 128 << 10;
 pub struct Archive {
     dir: OnceLock<PathBuf>,
     waiting: Mutex<(Vec<Entry>, usize)>,
+    waiting_events: Mutex<[Vec<u8>; Event::FOLDERS.len()]>,
     arrived: Notify,
     searching: Arc<tokio::sync::Mutex<()>>,
 }
@@ -67,12 +72,17 @@ impl Archive {
                 this.arrived.notified().await;
                 tokio::time::sleep(GATHER_FOR).await;
                 let ((entries, _), latest) = (std::mem::take(&mut *this.waiting.lock()), catalog.latest());
+                let events = std::mem::take(&mut *this.waiting_events.lock());
                 // The reserve of a full disk is for the catalog.
                 let Some(me) = latest.member(catalog.me()).filter(|me| !me.is_full) else { continue };
                 // Not on the thread that writes, which would keep the small blocks that it frees in its cache.
                 let (dir, texts) = (dir.clone(), lines(entries.into_iter().map(|entry| Ended::new(entry, &me.name))));
                 drop(latest);
-                if let Ok(Err(error)) = memory::spawn_blocking(TheNode, move || append(&dir, texts)).await {
+                let write = move || {
+                    let mut events = Event::FOLDERS.iter().zip(events);
+                    events.try_for_each(|(folder, text)| append_to(&dir.join(folder), &text)).and(append(&dir, texts))
+                };
+                if let Ok(Err(error)) = memory::spawn_blocking(TheNode, write).await {
                     tracing::debug!(%error, "statements are missing from the history");
                 }
             }
@@ -89,14 +99,39 @@ impl Archive {
         }
     }
 
-    /// One at a time, so that a disk which hangs takes one thread.
+    pub fn add_event(&self, event: &Event) {
+        let text = &mut self.waiting_events.lock()[event.folder()];
+        if self.dir.get().is_some() && text.len() < WAITING_EVENT_BYTES {
+            add_line(text, event);
+            self.arrived.notify_one();
+        }
+    }
+
     pub async fn search(&self, request: Request, governor: &Arc<Governor>) -> Result<Part<Ended>> {
+        self.read(governor, move |dir| search(&request, dir)).await
+    }
+
+    /// Only admins get any. `node` is this node's name.
+    pub async fn search_events(&self, request: Request, node: String, governor: &Arc<Governor>) -> Result<Part<Event>> {
+        let search = move |dir: &Path| {
+            let events = read_lines(dir, Event::FOLDERS.into_iter().filter(|_| request.viewer.is_admin));
+            choose(&request, events.map(|event| Event { node: node.clone(), ..event }))
+        };
+        self.read(governor, search).await
+    }
+
+    /// One at a time, so that a disk which hangs takes one thread.
+    async fn read<Item: Send + 'static>(
+        &self,
+        governor: &Arc<Governor>,
+        read: impl FnOnce(&Path) -> Result<Part<Item>> + Send + 'static,
+    ) -> Result<Part<Item>> {
         let Some(dir) = self.dir.get().cloned() else { return Ok(Part::default()) };
         let (turn, watch) = (self.searching.clone().lock_owned().await, governor.account().watch());
         let _stop = watch.stop_on_drop();
         let read = move || {
             let _turn = turn;
-            search(&request, &dir)
+            read(&dir)
         };
         memory::spawn_blocking(watch, read).await.map_err(Error::internal)?
     }
@@ -107,30 +142,33 @@ fn lines(statements: impl Iterator<Item = Ended>) -> [Vec<u8>; 2] {
     let mut texts = [(); 2].map(|()| Vec::with_capacity(BATCH_BYTES));
     for statement in statements {
         let text = &mut texts[usize::from(statement.is_notable)];
-        // The break comes first, so that a line which a crash has cut short spoils no other.
-        text.push(b'\n');
-        serde_json::to_writer(text, &Line { is_concealed: statement.is_concealed, statement })
-            .expect("it has only numbers and texts");
+        add_line(text, &Line { is_concealed: statement.is_concealed, statement });
     }
     texts
 }
 
+fn add_line(text: &mut Vec<u8>, line: &impl Serialize) {
+    // The break comes first, so that a line which a crash has cut short spoils no other.
+    text.push(b'\n');
+    serde_json::to_writer(text, line).expect("it has only numbers and texts");
+}
+
 fn append(dir: &Path, texts: [Vec<u8>; 2]) -> io::Result<()> {
-    for (folder, is_notable) in FOLDERS {
-        let (folder, text) = (dir.join(folder), &texts[usize::from(is_notable)]);
-        if text.is_empty() {
-            continue;
-        }
-        let numbers = newest_first(&folder);
-        let mut number = numbers.first().copied().unwrap_or(0);
-        if !fs::metadata(file(&folder, number)).is_ok_and(|found| found.len() < FILE_BYTES) {
-            number += 1;
-            fs::create_dir_all(&folder)?;
-            numbers.iter().skip(FILES - 1).try_for_each(|&old| fs::remove_file(file(&folder, old)))?;
-        }
-        File::options().append(true).create(true).open(file(&folder, number))?.write_all(text)?;
+    FOLDERS.iter().try_for_each(|&(folder, is_notable)| append_to(&dir.join(folder), &texts[usize::from(is_notable)]))
+}
+
+fn append_to(folder: &Path, text: &[u8]) -> io::Result<()> {
+    if text.is_empty() {
+        return Ok(());
     }
-    Ok(())
+    let numbers = newest_first(folder);
+    let mut number = numbers.first().copied().unwrap_or(0);
+    if !fs::metadata(file(folder, number)).is_ok_and(|found| found.len() < FILE_BYTES) {
+        number += 1;
+        fs::create_dir_all(folder)?;
+        numbers.iter().skip(FILES - 1).try_for_each(|&old| fs::remove_file(file(folder, old)))?;
+    }
+    File::options().append(true).create(true).open(file(folder, number))?.write_all(text)
 }
 
 fn file(folder: &Path, number: u64) -> PathBuf {
@@ -145,23 +183,36 @@ fn newest_first(folder: &Path) -> Vec<u64> {
 }
 
 fn search(request: &Request, dir: &Path) -> Result<Part<Ended>> {
-    let files = FOLDERS.iter().flat_map(|(folder, _)| {
+    // Before the condition, which could otherwise test a text that its user may not see.
+    let shown = |Line { statement, is_concealed }| {
+        Ended { is_concealed, ..statement }.shown_to(request.viewer, request.with_profiles)
+    };
+    choose(request, read_lines(dir, FOLDERS.into_iter().map(|it| it.0)).map(shown))
+}
+
+fn read_lines<Item: DeserializeOwned>(
+    dir: &Path,
+    folders: impl Iterator<Item = &'static str>,
+) -> impl Iterator<Item = Item> {
+    let files = folders.flat_map(|folder| {
         let folder = dir.join(folder);
         // One may have been the oldest, and deleted since.
         newest_first(&folder).into_iter().filter_map(move |number| File::open(file(&folder, number)).ok())
     });
     let lines = files.flat_map(|file| BufReader::new(file).split(b'\n').map_while(io::Result::ok));
-    let mut lines = lines.filter_map(|line| serde_json::from_slice::<Line>(&line).ok()).peekable();
-    let mut chooser = Chooser::new(&request.wanted, request.limit_bytes);
-    while !chooser.is_done() && lines.peek().is_some() {
+    lines.filter_map(|line| serde_json::from_slice(&line).ok())
+}
+
+fn choose<Item: Listed>(request: &Request, items: impl Iterator<Item = Item>) -> Result<Part<Item>> {
+    let (mut items, mut chooser) = (items.peekable(), Chooser::new(&request.wanted, request.limit_bytes));
+    while !chooser.is_done() && items.peek().is_some() {
         memory::check()?;
         let (mut batch, mut bytes) = (Vec::new(), 0);
         while bytes < BATCH_BYTES
-            && let Some(Line { statement, is_concealed }) = lines.next()
+            && let Some(item) = items.next()
         {
-            bytes += statement.bytes();
-            // Before the condition, which could otherwise test a text that its user may not see.
-            batch.push(Ended { is_concealed, ..statement }.shown_to(request.viewer, request.with_profiles));
+            bytes += item.bytes();
+            batch.push(item);
         }
         chooser.offer(batch)?;
     }

@@ -17,7 +17,7 @@ use sql::{
 };
 
 use crate::{
-    Caller, System, advice,
+    Caller, System, advice, audit,
     history::coordinator_of,
     listing::Wanted,
     node::check_lists_sessions,
@@ -91,7 +91,7 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, of_queries, of_history, of_sessions } =
+    let Reads { profiles, skew, shard_states, of_queries, of_history, of_sessions, of_audit } =
         names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
@@ -130,6 +130,10 @@ pub async fn bind(
                     let request = Request { viewer, wanted: of_sessions.clone(), with_profiles: false, limit_bytes };
                     heard.sessions = peers.sessions(&nodes, request).await?;
                 }
+                audit::VIEW => {
+                    let request = Request { viewer, wanted: of_audit.clone(), with_profiles: false, limit_bytes };
+                    heard.audit = peers.audit(&nodes, request, version).await?;
+                }
                 "history" => {
                     let (nodes, request) = asking_for(&of_history);
                     heard.history = peers.history(&nodes, request, version).await?;
@@ -139,16 +143,17 @@ pub async fn bind(
         }
         Ok(())
     };
-    let reading =
-        match ["queries", "history", "advice", "transactions", sessions::VIEW].iter().any(|name| named.contains(*name))
-        {
-            true => {
-                // This may take seconds, for which other statements can have the ticket.
-                *ticket = None;
-                Some(system.limiter.for_history(&scope.user, ask).await?)
-            }
-            false => ask.await.map(|()| None)?,
-        };
+    let reading = match ["queries", "history", "advice", "transactions", sessions::VIEW, audit::VIEW]
+        .iter()
+        .any(|name| named.contains(*name))
+    {
+        true => {
+            // This may take seconds, for which other statements can have the ticket.
+            *ticket = None;
+            Some(system.limiter.for_history(&scope.user, ask).await?)
+        }
+        false => ask.await.map(|()| None)?,
+    };
     Ok((scope.watched(|| sql::bind(parsed, &names, &caller.environment, parameters))?, reading))
 }
 

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use crate::{
     Caller, Tally, Viewer,
     archive::Archive,
+    audit::Event,
     entry::{Entry, State},
     fingerprints::Fingerprints,
     naming::with_node_names,
@@ -43,6 +44,8 @@ struct Running {
     start: Instant,
     tracker: Tracker,
     canceller: Canceller,
+    /// Its kind in `shardline.audit`, if it belongs there.
+    audited_as: Option<&'static str>,
 }
 
 #[derive(Default)]
@@ -90,9 +93,15 @@ impl History {
                 kept: Default::default(),
             };
             let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
-            self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller });
+            self.running
+                .lock()
+                .insert(id, Running { entry, start: Instant::now(), tracker, canceller, audited_as: None });
         }
         Record { history: self.clone(), catalog: scope.node.catalog.clone(), id }
+    }
+
+    pub fn note_login(&self, user: &str, from: std::net::IpAddr, error: Option<&Error>) {
+        self.archive.add_event(&Event::of_login(user, from, error));
     }
 
     pub fn running(&self) -> usize {
@@ -137,6 +146,7 @@ impl History {
         self.recent.lock().push(entry.clone());
         drop(all);
         self.tally.add(&entry);
+        running.audited_as.into_iter().for_each(|kind| self.archive.add_event(&Event::of_statement(kind, &entry)));
         self.archive.add(entry);
     }
 }
@@ -174,6 +184,10 @@ impl Recent {
 }
 
 impl Record {
+    pub fn audit_as(&self, kind: &'static str) {
+        self.history.running.lock().entry(self.id).and_modify(|running| running.audited_as = Some(kind));
+    }
+
     pub fn id(&self) -> QueryId {
         self.id
     }

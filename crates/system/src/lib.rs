@@ -7,6 +7,7 @@
 
 mod advice;
 mod archive;
+mod audit;
 mod bind;
 mod caller;
 mod ended;

@@ -137,6 +137,10 @@ fn serve(
         async move {
             match question {
                 Question::History(request) => Ok(model::encode(&history.archive.search(request, &governor).await)),
+                Question::Audit(request) => {
+                    let name = catalog.latest().member(catalog.me()).map(|me| me.name.clone()).unwrap_or_default();
+                    Ok(model::encode(&history.archive.search_events(request, name, &governor).await))
+                }
                 Question::Queries(request) => Ok(model::encode(&queries(&history, &catalog, &governor, request).await)),
                 Question::QueriesWithKeptWork(request) => {
                     let part = queries(&history, &catalog, &governor, request).await;

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 use transport::{Service, Transport};
 
 use crate::{
-    Viewer,
+    Viewer, audit,
     ended::Ended,
     entry::{Entry, EntryOfNode, EntryWithKeptWork},
     listing::{Part, Wanted},
@@ -65,6 +65,8 @@ pub enum Question {
     },
     /// Asked only if there are subscriptions, which need cluster version 8.
     Following,
+    /// Asked from cluster version 9 on.
+    Audit(Request),
 }
 
 /// Asks for a node's `Part` of a list of statements.
@@ -107,7 +109,7 @@ pub struct Peers(pub Transport);
 impl Peers {
     pub async fn ask<Answer: DeserializeOwned>(&self, node: NodeId, question: Question) -> Result<Answer> {
         let patience = match question {
-            Question::Ended(_) | Question::History(_) => SEARCH_TIMEOUT,
+            Question::Ended(_) | Question::History(_) | Question::Audit(_) => SEARCH_TIMEOUT,
             _ if node == self.0.me() => Duration::MAX,
             _ => ANSWER_TIMEOUT,
         };
@@ -146,6 +148,18 @@ impl Peers {
             return Ok(self.gather(nodes, || Question::Ended(search())).await);
         }
         self.statements(("history", nodes), request, Question::History).await
+    }
+
+    pub async fn audit(
+        &self,
+        nodes: &[NodeId],
+        request: Request,
+        version: ClusterVersion,
+    ) -> Result<Vec<audit::Event>> {
+        if version < ClusterVersion::V9 {
+            return Err(Error::unsupported("reading shardline.audit before all nodes are upgraded"));
+        }
+        self.statements((audit::VIEW, nodes), request, Question::Audit).await
     }
 
     pub async fn sessions(&self, nodes: &[NodeId], request: Request) -> Result<Vec<sessions::Entry>> {

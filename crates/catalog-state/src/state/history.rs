@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 use itertools::Itertools;
 use model::{
     CounterId, Properties, Table, TableId, Version,
-    acl::{Acl, AclItem},
+    acl::Acl,
     history::{Ending, PastState},
     role::{CLUSTER, RoleId},
     temporary::is_temporary,
@@ -224,22 +224,12 @@ fn has_history(table: &Table) -> bool {
 fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl {
     let mut acl = acl.clone();
     match heir {
-        Some(heir) if acl.owner == role => hand_over(&mut acl, heir),
+        Some(heir) if acl.owner == role => acl.hand_to(heir),
         Some(_) => {}
-        None if acl.owner == role => hand_over(&mut acl, CLUSTER),
-        None => acl.grants.iter_mut().for_each(|all| all.retain(|it| it.grantee != role && it.grantor != role)),
+        None if acl.owner == role => acl.hand_to(CLUSTER),
+        None => acl.retain(|it| it.grantee != role && it.grantor != role),
     }
     acl
-}
-
-fn hand_over(acl: &mut Acl, heir: RoleId) {
-    let old = std::mem::replace(&mut acl.owner, heir);
-    let new = |id| if id == old { heir } else { id };
-    if let Some(grants) = &mut acl.grants {
-        for item in std::mem::take(grants) {
-            AclItem { grantee: new(item.grantee), grantor: new(item.grantor), ..item }.add_to(grants);
-        }
-    }
 }
 
 impl State {

@@ -281,9 +281,8 @@ impl Connection {
         let (mut statements, mut memory) = (VecDeque::from(statements), Some(memory));
         if statements.is_empty() {
             self.wire.send(EmptyQueryResponse::new())?;
-        } else if statements.len() > 1 {
-            self.session.start_script();
         }
+        self.session.start_text(statements.len());
         while let Some(statement) = statements.pop_front() {
             self.send_completed()?;
             self.prepared.close_unnamed_portal();

@@ -4,7 +4,7 @@ use coordinator::{Outcome, Scope, text_rows};
 use model::{Error, Result, Right, SqlState};
 use sql::{Isolation, SessionCommand, TransactionModes};
 
-use super::{Block, Session, SettingsAtEnd, TransactionStatus, needs_block};
+use super::{Block, ISOLATION, Session, SettingsAtEnd, TransactionStatus, needs_block};
 use crate::{
     savepoints::{Savepoint, Savepoints},
     settings::{SESSION_AUTHORIZATION, Settings, is_identity},
@@ -194,8 +194,7 @@ impl Session {
         if name == SESSION_AUTHORIZATION {
             return Ok((SESSION_AUTHORIZATION, self.settings.session_user.as_deref().unwrap_or(self.login.name())));
         }
-        const ISOLATION: &str = "transaction_isolation";
-        if name == ISOLATION && self.transaction.work.serial.is_asked_for.unwrap_or(self.settings.is_serializable) {
+        if name == ISOLATION && self.is_serializable() {
             return Ok((ISOLATION, "serializable"));
         }
         let read_only = self.transaction.work.read_only.unwrap_or(self.settings.read_only);
@@ -235,12 +234,11 @@ impl Session {
             return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
         }
         if let Some(wanted) = modes.isolation.map(|level| level == Isolation::Serializable) {
-            let is_serializable = &mut self.transaction.work.serial.is_asked_for;
-            if is_under_way && wanted != is_serializable.unwrap_or(self.settings.is_serializable) {
+            if is_under_way && wanted != self.is_serializable() {
                 let message = "the transaction's isolation level must be set before any query or savepoint";
                 return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
             }
-            *is_serializable = Some(wanted);
+            self.transaction.work.serial.is_asked_for = Some(wanted);
         }
         self.transaction.work.read_only = modes.read_only.or(self.transaction.work.read_only);
         Ok(())

@@ -12,7 +12,7 @@ use model::{
 };
 use sql::{
     Bound, Parsed, Statement,
-    rights::{AclCommand, Identity, Need, Secured, UserCommand},
+    rights::{AclCommand, Extent, Identity, Need, Secured, UserCommand},
 };
 use system::Authority;
 
@@ -58,7 +58,7 @@ impl Request {
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
         access::check(needs, actor, view.snapshot.roles())?;
         let is_blind = |need: &Need| {
-            let to_read = || [Need { privileges: Some(Privileges::SELECT), ..need.clone() }];
+            let to_read = || [Need { privileges: Some(Privileges::SELECT), extent: Extent::Whole, ..need.clone() }];
             need.privileges != Some(Privileges::SELECT) && need.is_policed
                 || need.privileges == Some(Privileges::UPDATE)
                     && access::check(&to_read(), actor, view.snapshot.roles()).is_err()

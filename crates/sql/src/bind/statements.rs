@@ -105,10 +105,10 @@ impl<'a> StatementBinder<'a> {
                 resolver.needs.borrow_mut().retain(|need| need.terms.role.is_some());
             }
             Statement::Explain { statement, .. } | Statement::Load(statement) => self.add_needs(statement)?,
-            Statement::Copy { table, .. } => resolver.need(table, Privileges::INSERT),
+            Statement::Copy { table, .. } => self.queries.need_to_write(table, Privileges::INSERT),
             // Each clause of a MERGE or an ON CONFLICT has added its own.
             Statement::Write(write) => {
-                Privileges::named(write.tag).into_iter().for_each(|it| resolver.need(&write.table, it))
+                Privileges::named(write.tag).into_iter().for_each(|it| self.queries.need_to_write(&write.table, it))
             }
             _ => DefinitionBinder::new(&mut self.queries).needs_of(statement)?,
         }

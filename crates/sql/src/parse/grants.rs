@@ -107,15 +107,22 @@ impl Reader<'_> {
     fn granting<T>(&mut self, objects: impl FnOnce(&mut Self) -> Result<(Kind, T)>) -> Result<(Granting, Kind, T)> {
         let revokes = self.eat_any(&["grant", "revoke"]).ok_or_else(|| self.unexpected())? == "revoke";
         let only_option = revokes && self.eat("grant option for");
-        let listed = self.eat_any(&["all privileges", "all"]).is_none().then(|| self.list(Self::privilege));
-        let privileges = listed.transpose()?.and_then(|listed| listed.into_iter().reduce(|all, one| all | one));
-        if *self.peek(0) == Token::LParen {
-            return Err(Error::unsupported("a privilege on single columns").with_hint("Grant it on a view of them."));
-        }
+        let listed = match self.eat_any(&["all privileges", "all"]) {
+            Some(_) => vec![(None, self.column_names()?.unwrap_or_default())],
+            None => self.list(|reader| Ok((Some(reader.privilege()?), reader.column_names()?.unwrap_or_default())))?,
+        };
+        let (whole, columns): (Vec<_>, Vec<_>) = listed.into_iter().partition(|(_, columns)| columns.is_empty());
+        let privileges = whole.into_iter().try_fold(Privileges::NONE, |all, (one, _)| Some(all | one?));
         self.expect("on")?;
         let (kind, objects) = objects(self)?;
         if let Some((name, ..)) = (privileges.unwrap_or_default() - kind.privileges()).each().next() {
             let message = format!("invalid privilege type {name} for {}", kind.name());
+            return Err(Error::new(SqlState::INVALID_GRANT_OPERATION, message));
+        }
+        let valid = Privileges::OF_COLUMNS.only_if(kind == Kind::Table);
+        if let Some((named, _)) = columns.iter().find(|it| !valid.contains(it.0.unwrap_or(Privileges::OF_COLUMNS))) {
+            let name = named.and_then(|it| it.each().next()).map_or("ALL", |it| it.0);
+            let message = format!("invalid privilege type {name} for a column of a {}", kind.name());
             return Err(Error::new(SqlState::INVALID_GRANT_OPERATION, message));
         }
         self.expect(if revokes { "from" } else { "to" })?;
@@ -125,7 +132,7 @@ impl Reader<'_> {
         })?;
         let grant_option = only_option || !revokes && self.eat("with grant option");
         let (grantor, cascade) = (self.granted_by()?, revokes && self.cascades());
-        Ok((Granting { revokes, privileges, grantees, grant_option, grantor, cascade }, kind, objects))
+        Ok((Granting { revokes, privileges, columns, grantees, grant_option, grantor, cascade }, kind, objects))
     }
 
     fn privilege(&mut self) -> Result<Privileges> {
@@ -166,6 +173,9 @@ impl Reader<'_> {
             }
         }
         let (granting, kind, ()) = self.granting(|reader| Ok((reader.plural()?, ())))?;
+        if !granting.columns.is_empty() {
+            return Err(Error::new(SqlState::INVALID_GRANT_OPERATION, "default privileges cannot be set for columns"));
+        }
         if let (Kind::Schema, Targets::Schemas(_)) = (kind, &targets) {
             return Err(Error::new(SqlState::INVALID_GRANT_OPERATION, "privileges ON SCHEMAS cannot be IN SCHEMA"));
         }

@@ -298,6 +298,17 @@ impl Parsed {
         )
     }
 
+    /// Its kind in `shardline.audit`, which has all writes but those of rows.
+    pub fn audited_as(&self) -> Option<&'static str> {
+        match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
+            _ if !self.writes() => None,
+            Syntax::Query(_) | Syntax::Insert(_) | Syntax::Merge(_) | Syntax::Modify(_) | Syntax::Replicate(_) => None,
+            Syntax::Copy { .. } | Syntax::CopyFromFiles { .. } | Syntax::Refresh { .. } | Syntax::Analyze(_) => None,
+            Syntax::User(_) | Syntax::Acl { .. } | Syntax::Policy(..) | Syntax::Location(_) => Some("rights"),
+            _ => Some("definition"),
+        }
+    }
+
     /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
     pub fn right(&self) -> Right {
         match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {

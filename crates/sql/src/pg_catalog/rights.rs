@@ -66,28 +66,36 @@ impl Directory<'_> {
                 schemas.chain([(None, 0)]).try_for_each(|(name, oid)| self.default_grants(name, oid, rows))
             }
             "pg_policy" | "pg_policies" => self.each_relation(|it| self.policies(table == "pg_policies", it, rows)),
-            "pg_table_grants()" => self.each_relation(|Described { name, properties, .. }| {
-                let acl = properties.acl();
-                let is_shown = |item: &&AclItem| {
-                    item.grantee == EVERYBODY
-                        || [item.grantee, item.grantor].iter().any(|&id| self.actor.has_privileges_of(id))
-                };
-                acl.items(Kind::Table)
-                    .iter()
-                    .filter(|_| properties.materialized.is_none())
-                    .filter(is_shown)
-                    .try_for_each(|item| {
-                        let grantee = if item.grantee == EVERYBODY { "PUBLIC" } else { self.role_name(item.grantee) };
-                        let is_owner = self.actor.other(item.grantee).has_privileges_of(acl.owner);
-                        item.privileges.each().try_for_each(|(privilege, _, option)| {
-                            let (grantor, grantable) =
-                                (self.role_name(item.grantor), if option || is_owner { "YES" } else { "NO" });
-                            rows.add(&[&grantor, &grantee, &name.schema, &name.name, &privilege, &grantable])
-                        })
-                    })
+            "pg_table_grants()" => self.each_relation(|it| self.grant_rows(&it, &it.properties.acl(), None, rows)),
+            "pg_column_grants()" => self.each_relation(|it| {
+                let mut visible = it.columns.iter().enumerate().filter(|(at, _)| !it.properties.hidden.contains(at));
+                let acl = it.properties.acl();
+                visible.try_for_each(|(at, column)| self.grant_rows(&it, &acl.of_column(at), Some(&column.name), rows))
             }),
             _ => return None,
         })
+    }
+
+    /// The grants on a relation or on one of its columns, as far as they concern the role.
+    fn grant_rows(&self, relation: &Described, acl: &Acl, column: Option<&str>, rows: &mut Rows) -> Result<()> {
+        let Described { name, properties, .. } = relation;
+        let is_shown = |item: &&AclItem| {
+            item.grantee == EVERYBODY || [item.grantee, item.grantor].iter().any(|&id| self.actor.has_privileges_of(id))
+        };
+        for item in acl.items(Kind::Table).iter().filter(|_| properties.materialized.is_none()).filter(is_shown) {
+            let grantee = if item.grantee == EVERYBODY { "PUBLIC" } else { self.role_name(item.grantee) };
+            let is_owner = self.actor.other(item.grantee).has_privileges_of(acl.owner);
+            let valid = column.map_or(Privileges::EVERY, |_| Privileges::OF_COLUMNS.with_options());
+            for (privilege, _, option) in (item.privileges & valid).each() {
+                let (grantor, grantable) =
+                    (self.role_name(item.grantor), if option || is_owner { "YES" } else { "NO" });
+                match column {
+                    None => rows.add(&[&grantor, &grantee, &name.schema, &name.name, &privilege, &grantable]),
+                    Some(it) => rows.add(&[&grantor, &grantee, &name.schema, &name.name, &it, &privilege, &grantable]),
+                }?;
+            }
+        }
+        Ok(())
     }
 
     fn policies(
@@ -178,7 +186,19 @@ impl Directory<'_> {
                 let readable = self.open_grants(Kind::Table, Privileges::SELECT);
                 super::RELATIONS.values().try_for_each(|relation| add(&relation.oid, &readable)).and_then(|()| {
                     let kind = |it: &Described| if it.kind == 'S' { Kind::Sequence } else { Kind::Table };
-                    self.each_relation_or_part(|it| add(&it.oid, &self.grants(kind(&it), &it.properties.acl())))
+                    self.each_relation_or_part(|it| {
+                        // A column with grants is listed by its name and by its number, and `*` stands for any column.
+                        let acl = it.properties.acl();
+                        for &at in acl.columns.keys() {
+                            let grants = self.grants(Kind::Table, &acl.of_column(at));
+                            add(&format!("{} {}", it.oid, it.columns[at].name), &grants)?;
+                            add(&format!("{} {}", it.oid, at + 1), &grants)?;
+                        }
+                        if !acl.columns.is_empty() {
+                            add(&format!("* {}", it.oid), &self.grants(Kind::Table, &acl.of_any_column()))?;
+                        }
+                        add(&it.oid, &self.grants(kind(&it), &acl))
+                    })
                 })
             }
             "schema grants" => self.schemas.iter().try_for_each(|(name, oid)| match name.as_str() {
@@ -189,12 +209,16 @@ impl Directory<'_> {
             "database grants" => add(&"", &self.grants(Kind::Database, &self.schema.acl(None))),
             // It lists only the exceptions, so that it is empty for those who read everything.
             "is hidden" if self.actor.on_everything().contains(Privileges::SELECT) => Ok(()),
-            "is hidden" => {
-                self.each_relation_or_part(|it| match self.actor.privileges(Kind::Table, &it.properties.acl()) {
-                    Privileges::NONE => add(&it.oid, &true),
-                    _ => Ok(()),
-                })
-            }
+            "is hidden" => self.each_relation_or_part(|it| {
+                let (acl, is_hidden) =
+                    (it.properties.acl(), |acl: &Acl| self.actor.privileges(Kind::Table, acl).is_empty());
+                if is_hidden(&acl.of_any_column()) {
+                    return add(&it.oid, &true);
+                }
+                let mut hidden =
+                    (0..it.columns.len()).filter(|&at| !acl.columns.is_empty() && is_hidden(&acl.of_column(at)));
+                hidden.try_for_each(|at| add(&format!("{} {}", it.oid, at + 1), &true))
+            }),
             _ => return None,
         })
     }

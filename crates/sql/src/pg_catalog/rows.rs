@@ -104,7 +104,7 @@ impl Directory<'_> {
     fn fill(&self, table: &str, rows: &mut Rows) -> Result<()> {
         match table {
             "pg_attrdef" => self.each_relation(|it| it.table.map_or(Ok(()), |table| self.defaults(table, rows))),
-            "pg_attribute" => self.each_relation_or_part(|relation| attributes(relation, rows)),
+            "pg_attribute" => self.each_relation_or_part(|relation| attributes(self, relation, rows)),
             "pg_class" => self.each_relation_or_part(|relation| self.class(relation, rows)),
             "pg_constraint" => self.each_relation(|relation| self.constraints(relation, rows)),
             "pg_cursors" => self.cursors.iter().try_for_each(|(name, with_hold)| rows.add(&[name, with_hold])),
@@ -271,7 +271,11 @@ impl Directory<'_> {
     }
 }
 
-fn attributes(Described { oid, columns, properties, table, .. }: Described, rows: &mut Rows) -> Result<()> {
+fn attributes(
+    directory: &Directory,
+    Described { oid, columns, properties, table, .. }: Described,
+    rows: &mut Rows,
+) -> Result<()> {
     let system =
         SYSTEM_COLUMNS.into_iter().filter(|_| table.is_some()).zip(1..).map(|((name, ty), n)| (name, ty, -n, None));
     let own = columns.iter().enumerate().map(|(at, it)| (&*it.name, oids::oid(it.ty), at as i16 + 1, Some((at, it))));
@@ -309,6 +313,7 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
             } else {
                 ty.collation
             },
+            &directory.acl_text(at.zip(properties.acl.as_ref()).and_then(|(at, acl)| acl.columns.get(&at))),
         ])
     })
 }

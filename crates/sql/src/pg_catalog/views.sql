@@ -46,6 +46,10 @@ SELECT grantor, grantee, current_database() AS table_catalog, table_schema, tabl
     CASE privilege_type WHEN 'SELECT' THEN 'YES' ELSE 'NO' END AS with_hierarchy
 FROM pg_table_grants() WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
+CREATE VIEW information_schema.column_privileges AS
+SELECT grantor, grantee, current_database() AS table_catalog, table_schema, table_name, column_name, privilege_type, is_grantable
+FROM pg_column_grants();
+
 CREATE VIEW information_schema.schemata AS
 SELECT current_database() AS catalog_name, nspname AS schema_name, pg_get_userbyid(nspowner) AS schema_owner,
     NULL::text AS default_character_set_catalog, NULL::text AS default_character_set_schema,
@@ -91,7 +95,7 @@ SELECT current_database() AS table_catalog, nspname AS table_schema, relname AS 
     CASE relkind WHEN 'v' THEN 'NO' ELSE 'YES' END AS is_updatable
 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace JOIN pg_attribute ON attrelid = c.oid AND attnum > 0
     JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = attrelid AND adnum = attnum
-WHERE relkind IN ('r', 'p', 'v') AND _is_shown(c.oid);
+WHERE relkind IN ('r', 'p', 'v') AND _is_shown(c.oid) AND _look_up('is hidden', c.oid || ' ' || attnum) IS NULL;
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT current_database() AS constraint_catalog, nspname AS constraint_schema, conname AS constraint_name,

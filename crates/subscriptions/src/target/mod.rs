@@ -72,7 +72,7 @@ impl Target {
 
     /// Only an admin can have made the subscription, so no right is checked.
     async fn begin(&mut self, parsed: &Parsed, is_hidden: bool) -> Result<Begun> {
-        self.transaction.start(false);
+        self.transaction.start(false, false);
         let mut caller = Caller::of_upkeep(self.scope(), is_hidden);
         let now = self.transaction.now();
         (caller.environment.now, caller.environment.statement_start) = (now, now);

@@ -8,6 +8,7 @@ use super::{
     wanted::{columns_of, operators, wanted_of},
 };
 use crate::{
+    audit::Event,
     ended::Ended,
     entry::Entry,
     history::coordinator_of,
@@ -22,6 +23,7 @@ pub struct Reads {
     pub of_queries: Wanted,
     pub of_history: Wanted,
     pub of_sessions: Wanted,
+    pub of_audit: Wanted,
 }
 
 impl Facts<'_> {
@@ -35,6 +37,7 @@ impl Facts<'_> {
                 of_queries,
                 of_history,
                 of_sessions: Wanted::all(),
+                of_audit: Wanted::all(),
             };
         };
         let (read, operators) = (sql::columns_read(query), operators(query));
@@ -49,6 +52,7 @@ impl Facts<'_> {
             skew: reads_any(&["shard_skew", "node_skew"], &self.sizes()),
             shard_states: reads_any(&["state", "is_owner"], &self.shards()),
             of_sessions: wanted_of(&operators, &self.sessions()),
+            of_audit: wanted_of(&operators, &self.audit()),
             of_queries: wanted_of(&operators, &queries),
             of_history: wanted_of(&operators, &history),
         }
@@ -56,6 +60,10 @@ impl Facts<'_> {
 
     pub fn history(&self) -> SystemTable {
         table(Ended::COLUMNS, self.heard.history.iter().map(Ended::values))
+    }
+
+    pub fn audit(&self) -> SystemTable {
+        table(Event::COLUMNS, self.heard.audit.iter().map(Event::values))
     }
 
     pub fn queries(&self) -> SystemTable {

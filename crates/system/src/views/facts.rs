@@ -29,6 +29,7 @@ pub struct Heard {
     pub sessions: Vec<crate::sessions::Entry>,
     pub queries: Vec<Entry>,
     pub history: Vec<Ended>,
+    pub audit: Vec<crate::audit::Event>,
     pub skews: BTreeMap<TableId, Skew>,
     pub advice: Vec<Advice>,
     pub savings: Vec<super::Savings>,

@@ -38,6 +38,7 @@ impl Facts<'_> {
             "transactions" => Some(self.transactions()),
             "queries" => Some(self.queries()),
             "history" => Some(self.history()),
+            crate::audit::VIEW => Some(self.audit()),
             "advice" => Some(self.advice()),
             "subscriptions" => Some(self.subscriptions()),
             "past_states" => Some(self.past_states()),

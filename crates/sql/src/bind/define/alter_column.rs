@@ -24,6 +24,9 @@ impl DefinitionBinder<'_, '_> {
         let (column, properties) = (&mut table.columns[at], &mut table.properties);
         (column.name, column.not_null) = (format!("........pg.dropped.{}........", at + 1), false);
         properties.hidden.insert(at);
+        if let Some(acl) = &mut properties.acl {
+            std::sync::Arc::make_mut(acl).columns.remove(&at);
+        }
         properties.comments.remove(&Some(at));
         properties.in_c.remove(&at);
         properties.defaults.remove(&at);

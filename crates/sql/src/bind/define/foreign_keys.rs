@@ -30,7 +30,6 @@ impl DefinitionBinder<'_, '_> {
     pub fn add_foreign_key(&self, table: &mut Table, definition: &ForeignKeyDefinition) -> Result<()> {
         let &ForeignKeyDefinition { table: ref written, on_delete, on_update, .. } = definition;
         let other = (!self.names_itself(table, written)).then(|| self.resolver().table(written)).transpose()?;
-        other.iter().for_each(|other| self.resolver().need(other, Privileges::REFERENCES));
         let target = other.as_deref().unwrap_or(table);
         if is_temporary(&target.schema) != is_temporary(&table.schema) {
             let message = "a foreign key cannot join a temporary table and a permanent one";
@@ -45,6 +44,7 @@ impl DefinitionBinder<'_, '_> {
                 return fail(SqlState::UNDEFINED_OBJECT, message);
             }
         };
+        other.iter().for_each(|other| self.resolver().need_on_columns(other, Privileges::REFERENCES, &referenced));
         let columns = positions(table, &definition.columns, "a foreign key")?;
         if columns.len() != referenced.len() {
             return fail(SqlState::INVALID_FOREIGN_KEY, "a foreign key must have as many columns as it references");

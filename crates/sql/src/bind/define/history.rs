@@ -92,8 +92,9 @@ impl DefinitionBinder<'_, '_> {
         let exists = |role: RoleId| role == EVERYBODY || self.schema.roles().is_none_or(|all| all.get(role).is_some());
         if definition.properties.acl.as_ref().is_none_or(|acl| exists(acl.owner)) {
             table.properties.acl.clone_from(&definition.properties.acl);
-            let grants = table.properties.acl.iter_mut().flat_map(|acl| &mut Arc::make_mut(acl).grants);
-            grants.for_each(|grants| grants.retain(|it| exists(it.grantee) && exists(it.grantor)));
+            if let Some(acl) = &mut table.properties.acl {
+                Arc::make_mut(acl).retain(|it| exists(it.grantee) && exists(it.grantor));
+            }
         } else {
             self.resolver().check_unrestricted(&definition, "bringing back")?;
         }

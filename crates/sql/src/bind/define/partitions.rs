@@ -109,6 +109,7 @@ impl DefinitionBinder<'_, '_> {
         let is_too_new = !order.is_sorted() && !self.schema.records_needs();
         refuse(&[(is_too_new, "a partition with its own order of columns, before all nodes are upgraded,")])?;
         self.resolver().need(&table, None);
+        refuse(&[(!table.properties.acl().columns.is_empty(), "attaching a table with privileges on single columns")])?;
         let place = |column: usize| table.visible().position(|(at, _)| at == column);
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
         let kept = Properties {

@@ -21,12 +21,17 @@ impl QueryBinder<'_> {
         }
     }
 
-    /// For what uses a column without an expression that names it: `*`, USING and a list of aliases.
+    /// For what uses a column without an expression that names it: `*`, USING and a whole row.
     pub fn note_use(&mut self, columns: impl IntoIterator<Item = Column>) {
         for column in columns {
             self.note_named(column);
-            self.notes.column_uses.iter_mut().for_each(|uses| uses.is_used |= uses.scanned.contains(&column));
+            self.note_aliased(column);
         }
+    }
+
+    /// A view depends on a column that a list of aliases renames, although that does not read it.
+    pub fn note_aliased(&mut self, column: Column) {
+        self.notes.column_uses.iter_mut().for_each(|uses| uses.is_used |= uses.scanned.contains(&column));
     }
 
     /// Whether the text has used the column of its `ColumnUses`.
@@ -37,15 +42,23 @@ impl QueryBinder<'_> {
     }
 
     /// A change of the table takes SELECT too if, from now on, the text names one of these columns of its rows.
+    /// They are in the order of their positions.
     pub fn need_select_to_name(&mut self, table: &Arc<Table>, columns: &[Column]) {
         self.unread.push((table.clone(), columns.into()));
     }
 
     pub fn note_named(&mut self, column: Column) {
-        if let Some(at) = self.unread.iter().position(|(_, columns)| columns.contains(&column)) {
-            let (table, _) = self.unread.swap_remove(at);
-            self.names_written_column = true;
-            self.resolver.need(&table, Privileges::SELECT);
+        self.need_for_named(column);
+        let position =
+            |(at, (_, columns)): (usize, &(_, Vec<_>))| Some((at, columns.iter().position(|it| *it == column)?));
+        let Some((at, position)) = self.unread.iter().enumerate().find_map(position) else { return };
+        self.names_written_column = true;
+        let table = &self.unread[at].0;
+        if table.properties.acl().columns.is_empty() {
+            self.resolver.need(table, Privileges::SELECT);
+            self.unread.swap_remove(at);
+        } else {
+            self.resolver.need_on_columns(table, Privileges::SELECT, &[position]);
         }
     }
 }

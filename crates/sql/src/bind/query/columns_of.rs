@@ -84,7 +84,8 @@ impl QueryBinder<'_> {
         let of_container = |schema| container_rights(schema, &self.schema.acl(schema), roles);
         Ok(match kind {
             "rights" => self.resolver.look_up(&name).filter(|(full, _)| !full.is_system()).map(|(full, named)| {
-                let grants = relation_rights(&crate::quote_full_name(&full), &named.properties(), roles);
+                let grants =
+                    relation_rights(&crate::quote_full_name(&full), &named.properties(), named.columns(), roles);
                 let policies = match named {
                     Named::Table(table) => [sequence_grants(&table, roles), policies(&table, roles)].concat(),
                     Named::View(view) => policies(&as_table(&view), roles),

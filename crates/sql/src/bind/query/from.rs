@@ -124,12 +124,13 @@ impl QueryBinder<'_> {
             return Ok(relation);
         }
         let (source, named) = self.resolver.source_or_sequence(name)?;
-        self.resolver.need_to_read(&named);
+        let need = self.need_to_scan(&named);
         self.note_source(&named);
         self.respell(written, alias.as_ref(), &source, &named);
         let visible = named.visible_columns();
         let known = visible.iter().filter(|(at, _)| *at < source.columns.len()).count();
         let names = Vec::from_iter(visible.iter().map(|(_, own)| own.name.clone()));
+        let positions = Vec::from_iter(visible.iter().map(|(at, _)| *at));
         let mut fields_for = |columns: &[model::TableColumn]| -> Vec<_> {
             let field = |(name, own): (&String, &model::TableColumn)| Field {
                 name: name.clone(),
@@ -153,7 +154,12 @@ impl QueryBinder<'_> {
                 self.note_scan(&table, &columns);
                 self.note_if_incomplete(&table);
                 self.note_collations(&table, &columns);
-                let plan = self.visible_rows(table, label.clone(), columns)?;
+                let (scanned, others): (Vec<_>, Vec<_>) =
+                    columns.into_iter().partition(|it| self.may_scan(&need, it.0));
+                let mut plan = self.visible_rows(table, label.clone(), scanned)?;
+                if !others.is_empty() {
+                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, tree::null(own.ty))).collect());
+                }
                 self.labelled(plan, fields, label, alias)?
             }
             Named::System(mut table) => {
@@ -177,9 +183,13 @@ impl QueryBinder<'_> {
                 let mut rows = self.view(view)?;
                 // A partition's columns may have been renamed since this text was written.
                 izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
+                for (_, (_, value)) in rows.outputs.iter_mut().enumerate().filter(|it| !self.may_scan(&need, it.0)) {
+                    *value = tree::null(value.ty());
+                }
                 self.relation(rows, &name.name, alias)?
             }
         };
+        self.need_to_name(need, &positions, &relation.scope.fields);
         let Scope { fields, tables } = &mut relation.scope;
         tables[0].row = izip!(names, &*fields).map(|(name, field)| Field { name, ..*field }).collect();
         [fields, &mut tables[0].fields].into_iter().for_each(|fields| fields.truncate(known));
@@ -277,7 +287,7 @@ impl QueryBinder<'_> {
                 format!("table \"{name}\" has {available} columns available but {specified} columns specified");
             return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
         }
-        self.note_use(fields.iter().take(columns.len()).map(|field| field.column));
+        fields.iter().take(columns.len()).for_each(|field| self.note_aliased(field.column));
         fields.iter_mut().zip(columns).for_each(|(field, column)| field.name = identifier(&column.name));
         Ok(())
     }

@@ -5,6 +5,7 @@ mod arrays;
 mod cells;
 mod changes;
 mod clauses;
+mod column_rights;
 mod column_uses;
 mod columns_of;
 mod comparison;
@@ -96,6 +97,7 @@ pub struct QueryBinder<'a> {
     mentions: Vec<Column>,
     /// Tables with the columns that it takes SELECT to name, as for the table that a statement changes.
     unread: Vec<(Arc<Table>, Vec<Column>)>,
+    column_rights: column_rights::ColumnRights,
     /// Whether the text has named one of those.
     pub names_written_column: bool,
     pub notes: ViewNotes,
@@ -146,6 +148,7 @@ impl<'a> QueryBinder<'a> {
             ctes: Vec::new(),
             mentions: Vec::new(),
             unread: Vec::new(),
+            column_rights: Default::default(),
             names_written_column: false,
             notes: ViewNotes::default(),
             is_outlining: false,

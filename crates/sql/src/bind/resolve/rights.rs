@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Schema,
     parse::Name,
-    rights::{Need, Secured, Terms},
+    rights::{Extent, Need, Secured, Terms},
 };
 
 /// Whether the statement's role may look names up in the schema, by the newest catalog.
@@ -50,7 +50,8 @@ impl Resolver<'_> {
         let (role, newest_role) = self.open_views.last().map(|view| self.owners_of(view)).unzip();
         let newer_acl = self.schema.newer(&object).map(|it| it.acl).or((role != newest_role).then(|| acl.clone()));
         let newer_terms = newer_acl.map(|acl| Terms { role: newest_role, acl });
-        Need { privileges, object, name: name.into(), terms: Terms { role, acl }, newer_terms, is_policed: false }
+        let terms = Terms { role, acl };
+        Need { privileges, object, extent: Extent::Whole, name: name.into(), terms, newer_terms, is_policed: false }
     }
 
     /// In the snapshot, and in the newest catalog.
@@ -76,8 +77,16 @@ impl Resolver<'_> {
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
+        self.need_within(table, privileges, Extent::Whole);
+    }
+
+    pub fn need_on_columns(&self, table: &Table, privileges: Privileges, positions: &[usize]) {
+        positions.iter().for_each(|&at| self.need_within(table, privileges, Extent::Column(at)));
+    }
+
+    pub fn need_within(&self, table: &Table, privileges: impl Into<Option<Privileges>>, extent: Extent) {
         let need = self.new_need(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
-        self.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), ..need });
+        self.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), extent, ..need });
         self.rely_on_usage(&Secured::of(table), &table.schema);
     }
 

@@ -6,6 +6,7 @@ use expression::Coercion;
 use itertools::Itertools;
 use model::{
     Column, Error, Result, SqlState, Table, TableColumn,
+    acl::Privileges,
     files::{FileOptions, FileRequest, OtherColumns},
     logical::{Logical, Source},
 };
@@ -28,6 +29,7 @@ impl WriteBinder<'_, '_> {
         options: &FileOptions,
     ) -> Result<Statement> {
         let (targets, properties) = (self.written_columns(&table, listed)?, &table.properties);
+        self.queries.note_written(&table, Privileges::INSERT, &targets);
         let columns = targets.iter().map(|&at| with_labels(&table.columns[at])).collect();
         let defaulted = targets
             .iter()
@@ -61,6 +63,7 @@ impl WriteBinder<'_, '_> {
 
     pub fn copy(&mut self, table: Arc<Table>, listed: Option<&[String]>, options: CopyOptions) -> Result<Statement> {
         let targets = self.written_columns(&table, listed)?;
+        self.queries.note_written(&table, Privileges::INSERT, &targets);
         let columns = targets.iter().map(|&at| with_labels(&table.columns[at])).collect_vec();
         let mut forced = options.force_null.iter().chain(&options.force_not_null);
         if let Some(name) = forced.find(|name| !columns.iter().any(|column| column.name == **name)) {

@@ -121,7 +121,9 @@ impl WriteBinder<'_, '_> {
             if is_dropped { tree::null(column.ty) } else { column.into() }
         };
         let mut new = row.iter().enumerate().map(kept).collect_vec();
-        let cells = izip!(assignments.iter().map(|(_, cell)| cell), targets(table, Some(&names))?);
+        let positions = targets(table, Some(&names))?;
+        self.queries.note_written(table, Privileges::UPDATE, &positions);
+        let cells = izip!(assignments.iter().map(|(_, cell)| cell), positions);
         self.queries.widen_for_row(table, cells.clone());
         for (cell, position) in cells {
             let generated = table.properties.sequences.get(&position).map(|sequence| sequence.generated);
@@ -143,7 +145,7 @@ impl WriteBinder<'_, '_> {
     ) -> Result<Statement> {
         let table = &target.table;
         for (_, effect) in &effects {
-            self.resolver().need(
+            self.queries.need_to_write(
                 table,
                 match effect {
                     Effect::Insert(_) => Privileges::INSERT,

@@ -115,6 +115,7 @@ impl WriteBinder<'_, '_> {
                 Given { plan: rows.plan, values, order: rows.order.breaking_ties_of(&[]) }
             }
         };
+        self.queries.note_written(table, model::acl::Privileges::INSERT, &targets);
         for (index, at) in targets.into_iter().enumerate() {
             let is_all_default = || !rows.is_empty() && rows.iter().all(|row| is_default(&row[index]));
             if overridden(table, at, *overriding, is_all_default)? {

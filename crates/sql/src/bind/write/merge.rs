@@ -120,6 +120,7 @@ impl WriteBinder<'_, '_> {
     ) -> Result<Vec<Expr>> {
         let (mut targets, mut given) = (self.written_columns(table, listed)?, Values::new());
         fit(&mut targets, row.len(), listed.is_some())?;
+        self.queries.note_written(table, model::acl::Privileges::INSERT, &targets);
         for (cell, at) in izip!(row, targets).filter(|(cell, _)| !is_default(cell)) {
             let value = self.queries.cell(cell, table, at)?;
             if !overridden(table, at, overriding, || false)? {

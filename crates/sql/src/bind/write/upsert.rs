@@ -33,9 +33,6 @@ impl WriteBinder<'_, '_> {
         arbiter: &Arbiter,
     ) -> Result<Vec<UniqueKey>> {
         let columns_of = |key: &UniqueKey| key.columns.iter().copied().sorted().dedup().collect_vec();
-        if !matches!(arbiter, Arbiter::AllKeys) {
-            self.resolver().need(table, model::acl::Privileges::SELECT);
-        }
         let all = table.properties.keys.values();
         let named = match arbiter {
             Arbiter::AllKeys => all.collect_vec(),
@@ -61,6 +58,9 @@ impl WriteBinder<'_, '_> {
                 named
             }
         };
+        if !matches!(arbiter, Arbiter::AllKeys) {
+            self.resolver().need_on_columns(table, model::acl::Privileges::SELECT, &columns_of(named[0]));
+        }
         if named.iter().any(|key| !key.is_enforced) {
             return Err(Error::unsupported("ON CONFLICT on a key that is NOT ENFORCED").with_hint("Use MERGE."));
         }
