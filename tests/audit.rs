@@ -18,7 +18,7 @@ async fn logins_grants_and_definitions_are_recorded_for_admins_and_outlive_a_res
     let events = "SELECT kind, username = 'ann', address IS NULL, error IS NULL, left(query, 12) FROM shardline.audit
         WHERE kind <> 'login' OR username = 'ann' ORDER BY happened_at";
     let expected = [
-        "rights|f|t|t|CREATE ROLE ",
+        "rights|f|t|t|CREATE USER ",
         "definition|f|t|t|CREATE TABLE",
         "rights|f|t|t|GRANT SELECT",
         "login|t|f|f|NULL",

@@ -162,8 +162,9 @@ async fn an_open_transaction_loses_the_dropped_tables_that_its_role_gives_up() {
         for drops_first in [true, false] {
             admin.run("DROP TABLE IF EXISTS t PURGE; GRANT CREATE ON SCHEMA public TO ann").await;
             ann.run("CREATE TABLE t AS SELECT 1 AS k").await;
-            let read = format!("SELECT k FROM t {}", as_of_now(&admin).await);
+            let mut read = String::from("SELECT k FROM t ");
             if drops_first {
+                read += &as_of_now(&admin).await;
                 admin.run("DROP TABLE t").await;
             }
             ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
