@@ -103,7 +103,9 @@ def main():
         ann = psycopg.connect(VERIFIED, user="ann", password="new", autocommit=True)
         (running,) = ann.execute("SELECT id FROM shardline.queries WHERE username <> 'ann' AND state = 'running'").fetchone()
         listed = str(console("views/queries", token))
-        assert str(running) in listed and "COPY" not in listed
+        assert "SELECT a FROM t" in listed and str(running) not in listed and "COPY" not in listed
+        text = ann.execute("SELECT query FROM shardline.queries WHERE id = %s", [running]).fetchone()
+        assert text == ("<insufficient privilege>",)
         assert console(f"queries/{running}/cancel", token) == 403
 
     for refused in [("new", "grpc"), ("old",)]:
