@@ -247,7 +247,7 @@ impl Properties {
             missing_values,
             signature,
         } = self;
-        if signature.is_some() {
+        if signature.is_some() || acl.as_ref().is_some_and(|acl| !acl.columns.is_empty()) {
             return ClusterVersion::V9;
         }
         if !missing_values.is_empty() {

@@ -46,6 +46,7 @@ pub fn bind(
     }
     let (mut parts, mut needs, mut partition_uses, mut reads_catalog) = (Vec::new(), Vec::new(), Vec::new(), false);
     let (mut known_types, mut parameter_types, mut computed) = (None::<Vec<_>>, Ok(Vec::new()), BTreeSet::new());
+    let (mut tables, mut locks_rows) = (Vec::new(), false);
     for (links, syntax) in writes.chain([(&chain.links[..], &chain.last)]) {
         let parameters = known_types.as_deref().filter(|_| matches!(given, Parameters::Declared(_)));
         let mut visible = Vec::new();
@@ -75,6 +76,8 @@ pub fn bind(
         parts.push((statement, input));
         needs.extend(queries.resolver.needs.take());
         partition_uses.extend(queries.resolver.partition_uses.take());
+        tables.extend(&queries.reads.tables);
+        locks_rows |= queries.reads.locks_rows;
         reads_catalog |= queries.reads_catalog();
         parameter_types = queries.parameter_types();
         known_types = Some(queries.parameter_types_so_far());
@@ -85,6 +88,8 @@ pub fn bind(
         needs,
         partition_uses,
         reads_catalog,
+        tables,
+        locks_rows,
     })
 }
 

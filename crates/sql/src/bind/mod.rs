@@ -56,6 +56,8 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
                 needs: queries.resolver.needs.take(),
                 partition_uses: queries.resolver.partition_uses.take(),
                 reads_catalog: queries.reads_catalog(),
+                tables: queries.reads.tables,
+                locks_rows: queries.reads.locks_rows,
             })
         }
     })

@@ -7,6 +7,7 @@ mod asof_join;
 mod cells;
 mod changes;
 mod clauses;
+mod column_rights;
 mod column_uses;
 mod columns_of;
 mod comparison;
@@ -107,6 +108,7 @@ pub struct QueryBinder<'a> {
     mentions: Vec<Column>,
     /// Tables with the columns that it takes SELECT to name, as for the table that a statement changes.
     unread: Vec<(Arc<Table>, Vec<Column>)>,
+    column_rights: column_rights::ColumnRights,
     /// Whether the text has named one of those.
     pub names_written_column: bool,
     pub notes: ViewNotes,
@@ -159,6 +161,7 @@ impl<'a> QueryBinder<'a> {
             arguments: None,
             mentions: Vec::new(),
             unread: Vec::new(),
+            column_rights: Default::default(),
             names_written_column: false,
             notes: ViewNotes::default(),
             is_outlining: false,
