@@ -1,4 +1,4 @@
-//! A long `COPY` whose own node's disk fills. That disk keeps its rows for another attempt, and takes some of its segments.
+//! Reads on full disks, and a long `COPY` whose own node's disk fills. That disk keeps its rows for another attempt, and takes some of its segments.
 #![cfg(target_os = "linux")]
 
 use std::{fs, pin::pin};
@@ -56,4 +56,21 @@ async fn a_copy_leaves_its_own_full_disk_while_it_can_still_start_again() {
 #[tokio::test]
 async fn a_copy_outlasts_its_own_disk_filling_slowly() {
     assert!(outlasts(&start(4).await, &[1000, 150, 0]).await);
+}
+
+/// No other replica could take a shard over, and the nodes outside the table's home shard have never read it.
+#[tokio::test]
+async fn a_narrow_table_is_read_although_no_disk_can_cache_it() {
+    let mut cluster = Cluster::unstarted();
+    cluster.variables.push(("SHARDLINE_NARROW_ROWS", "1000"));
+    cluster.preload(include_str!("preload/scarcity.rs"));
+    cluster.launcher("up --port 0 --nodes 7 --memory 128MiB --threads 1 --inline-limit 1KiB").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT k, md5(k::text) AS s FROM generate_series(1, 500) k").await;
+    assert!(client.rows("EXPLAIN SELECT count(*) FROM t").await.concat().contains("all of narrow"));
+    cluster.nodes().iter().for_each(|node| fs::write(node.data.join("shards/no-space"), "").unwrap());
+    for node in 1..=7 {
+        let sql = "SELECT count(*), sum(k) FROM t WHERE s = md5(k::text)";
+        assert_eq!(cluster.connect(node).await.row(sql).await, "500|125250");
+    }
 }

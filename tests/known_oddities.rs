@@ -53,6 +53,8 @@ const OPEN: &[(&str, &str)] = &[
         "1",
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
+    // It is how asyncpg sends `date.max`.
+    ("SELECT 'infinity'::date", "infinity"),
 ];
 
 #[tokio::test]

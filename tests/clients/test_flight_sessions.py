@@ -127,6 +127,49 @@ def test_logins_on_one_connection_have_their_own_sessions_and_handles(cluster, i
     assert ids() == [2]
 
 
+def test_an_admin_finds_and_ends_a_session_that_is_idle_in_a_transaction(cluster, ids):
+    channel = Raw.channel_to(cluster)
+    idle, other = Client(cluster, channel), Client(cluster, channel)
+    transaction = idle.begin()
+    idle.update("INSERT INTO t VALUES (71)", transaction)
+    row = "FROM pg_stat_activity WHERE query = 'INSERT INTO t VALUES (71)'"
+    with psycopg.connect(cluster.dsn, autocommit=True) as admin:
+        assert admin.execute(f"SELECT state {row}").fetchall() == [("idle in transaction",)]
+        assert admin.execute(f"SELECT pg_terminate_backend(pid) {row}").fetchall() == [(True,)]
+        assert state(idle.update, "INSERT INTO t VALUES (72)") == "28P01"
+        assert state(idle.end, transaction, COMMIT) == "40003"
+        eventually(lambda: not admin.execute(f"SELECT state {row}").fetchall())
+    other.update("INSERT INTO t VALUES (73)")
+    assert ids() == [73]
+
+
+def test_an_admin_cancels_a_statement_and_its_session_goes_on(cluster, ids):
+    client, text, outcome = Client(cluster, Raw.channel_to(cluster)), "SELECT sum(g % 7) FROM generate_series(1, 9000000000000) g", []
+    sleeper = threading.Thread(target=lambda: outcome.append(state(client.ticket, text)))
+    sleeper.start()
+    with psycopg.connect(cluster.dsn, autocommit=True) as admin:
+        cancel = f"SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE query = '{text}'"
+        eventually(lambda: admin.execute(cancel).fetchall())
+    sleeper.join()
+    client.update("INSERT INTO t VALUES (1)")
+    assert (outcome, ids()) == (["57014"], [1])
+
+
+def test_a_transaction_that_has_done_something_may_be_idle_only_for_its_timeout(cluster, ids):
+    channel = Raw.channel_to(cluster)
+    fresh, used = Client(cluster, channel), Client(cluster, channel)
+    fresh.update("SET idle_in_transaction_session_timeout = 1")
+    untouched, transaction = fresh.begin(), used.begin()
+    text = "INSERT INTO t VALUES (74); SET idle_in_transaction_session_timeout = 500"
+    used.update(text, transaction)
+    with psycopg.connect(cluster.dsn, autocommit=True) as admin:
+        listed = "SELECT FROM pg_stat_activity WHERE query LIKE 'SET idle_in_transaction_session_timeout = 500%'"
+        eventually(lambda: not admin.execute(listed).fetchall())
+    assert state(used.update, "INSERT INTO t VALUES (75)", transaction) == "28P01"
+    fresh.end(untouched, COMMIT)
+    assert ids() == []
+
+
 def test_calls_without_a_token_share_no_transaction_and_no_settings(cluster, ids):
     channel = Raw.channel_to(cluster)
     one, other = Client(cluster, channel, logs_in=False), Client(cluster, channel, logs_in=False)

@@ -178,10 +178,11 @@ impl Run {
         let handled_rows = planned.planner.rows_per_node() - planned.planner.dropped_rows_per_node();
         let rows_per_node = (handled_rows + planned.planner.written_values_per_node()) * planned.share_of_nodes;
         if self.ticket.class_for(rows_per_node) == Class::Heavy {
-            let needs = planned.planner.needs();
+            // Data that is only planned for takes no room (journal 3260).
+            let (needs, scale) = (planned.planner.needs(), self.scope.settings.size_scale);
             self.ticket.expect(
-                needs.memory_bytes,
-                needs.spill_bytes,
+                needs.memory_bytes / scale,
+                needs.spill_bytes / scale,
                 &self.scope.node.governor,
                 planned.planner.writes(),
             );

@@ -1,7 +1,7 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::{Change, Class, Segment, Snapshot};
-use memory::{Account, Priority, Reservation, Spooled, Tenancy};
+use memory::{Account, Allowance, Priority, Reservation, Spooled, Tenancy};
 use model::{Assignment, Error, HeldId, NodeId, Result, SqlState, plan::Nodes};
 use parking_lot::Mutex;
 use timeouts::{Deadline, STAGE_CATCH_UP};
@@ -19,6 +19,7 @@ pub struct Participant {
     pub assignment: Arc<Assignment>,
     pub account: Account,
     pub tenancy: Option<Arc<Tenancy>>,
+    _allowance: Option<Arc<Allowance>>,
     pub exchanges: exchange::Attempt,
     pub progress: Progress,
     pub held: Mutex<HashMap<HeldId, Arc<Spooled>>>,
@@ -72,6 +73,7 @@ impl Participant {
                 .attempt(terms.id, account.clone(), assignment.clone())
                 .at_version(snapshot.cluster_version()),
             tenancy: terms.tenant.as_ref().map(|tenant| account.join(tenant, priority)),
+            _allowance: node.workers.allowance(terms.class, &account, priority),
             terms,
             snapshot,
             assignment,

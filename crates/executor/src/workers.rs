@@ -1,6 +1,7 @@
-use std::{future::poll_fn, pin::pin};
+use std::{future::poll_fn, pin::pin, sync::Arc};
 
 use catalog::Class;
+use memory::{Account, Allowance, Priority};
 use tokio::runtime::Handle;
 
 /// The threads that work on rows. A stage's tree is served elsewhere, so its messages never queue behind them.
@@ -15,6 +16,12 @@ impl Workers {
     /// No threads of their own: everything runs on the caller's runtime.
     pub fn current() -> Self {
         Self { short: Handle::current(), heavy: Handle::current() }
+    }
+
+    /// While this lives, a short statement that runs long moves to the heavy threads, if those are other ones.
+    pub(crate) fn allowance(&self, class: Class, account: &Account, priority: Priority) -> Option<Arc<Allowance>> {
+        (class == Class::Short && self.short.id() != self.heavy.id())
+            .then(|| account.allow_as_short((&self.short, &self.heavy), priority))
     }
 
     pub(crate) fn of(&self, class: Class) -> &Handle {

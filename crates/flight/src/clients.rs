@@ -18,7 +18,6 @@ use std::{
 
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
 use http::HeaderValue;
-use memory::TheNode;
 use model::{Error, Result, SqlState};
 use parking_lot::Mutex;
 use session::{ANYBODY, ClientMemory, DATABASE, Grant, Login, Session, TransactionStatus};
@@ -31,6 +30,7 @@ use crate::{
     FlightFrontend,
     answer::Ticketed,
     epochs::{Epochs, Origin},
+    presence::Presence,
     statements::Prepared,
 };
 
@@ -58,12 +58,15 @@ pub struct Client {
     pub login: Login,
     pub memory: ClientMemory,
     /// Calls take turns with it.
-    session: tokio::sync::Mutex<Session>,
+    pub session: tokio::sync::Mutex<Session>,
     /// Has a receiver for each call that waits for its turn.
     waiting: watch::Sender<()>,
     /// Shared by the connections that use this session.
     attachment: Mutex<Weak<Attachment>>,
     pub state: Mutex<State>,
+    pub backend_pid: i32,
+    /// No other lock is taken under this one.
+    pub presence: Mutex<Presence>,
 }
 
 #[derive(Default)]
@@ -90,7 +93,7 @@ pub struct State {
     pub is_claimed: bool,
     /// The token that was offered to whoever began the open transaction. Nobody else may claim the session meanwhile.
     pub token_of_transaction: Option<String>,
-    detached: Option<Instant>,
+    pub detached: Option<Instant>,
 }
 
 /// Whether a transaction has ended, and the session has neither begun one nor run a statement since.
@@ -195,16 +198,8 @@ struct Attachment(Arc<Client>);
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        let client = self.0.clone();
-        {
-            let state = &mut *client.state.lock();
-            (state.prepared, state.answers) = Default::default();
-            state.detached = Some(Instant::now());
-        }
-        // A call that has the session undoes the transaction when it is dropped, but it may just be ending.
-        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            memory::spawn_on(&runtime, TheNode, async move { client.session.lock().await.fail() });
-        }
+        self.0.state.lock().detached = Some(Instant::now());
+        self.0.clone().give_up_work();
     }
 }
 
@@ -224,7 +219,7 @@ impl Clients {
         let engine = &frontend.engine;
         let words = header.and_then(|header| header.to_str().ok()?.split_once(' '));
         let presented = words.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, token)| token);
-        let known = attached.client_of(header);
+        let known = attached.client_of(header).filter(|client| client.presence.lock().ended.is_none());
         if let Some(client) = known.filter(|client| !logs_in && self.by_id.lock().contains_key(&client.id)) {
             let token = client.offer_token();
             if presented.is_some() || token.is_some() {
@@ -297,7 +292,9 @@ impl Clients {
             (is_fresh && is_valid).then(|| (state.is_claimed, state.offer) = (true, offer))?;
             Some(client.clone())
         };
-        claim().ok_or_else(gone)
+        let client = claim().ok_or_else(gone)?;
+        let ended = client.presence.lock().ended.clone();
+        ended.map_or(Ok(client), Err)
     }
 
     /// A full table forgets a session that has no connection, as nearly half of them do: the oldest of the user with most.
@@ -315,6 +312,8 @@ impl Clients {
             waiting,
             attachment,
             state,
+            backend_pid: rand::random_range(1..i32::MAX),
+            presence: Mutex::default(),
         });
         let mut by_id = self.by_id.lock();
         if by_id.len() >= self.limit {
@@ -346,7 +345,7 @@ impl Client {
 
     /// Waits for the calls before this one. `transaction` is the one that the call names, which must be the open one.
     /// A call that names none joins it too, if it `may_join`.
-    pub async fn turn(&self, transaction: Option<&[u8]>, may_join: bool) -> Result<Turn<'_>> {
+    pub async fn turn(self: &Arc<Self>, transaction: Option<&[u8]>, may_join: bool) -> Result<Turn<'_>> {
         let mut turn = self.wait_for_turn().await;
         turn.is_named = transaction.is_some();
         let is_open = turn.transaction_status() != TransactionStatus::Idle;
@@ -359,11 +358,12 @@ impl Client {
         Err(refusal)
     }
 
-    pub async fn wait_for_turn(&self) -> Turn<'_> {
+    pub async fn wait_for_turn(self: &Arc<Self>) -> Turn<'_> {
         let _waiting = self.waiting.subscribe();
         let mut session = self.session.lock().await;
         session.close_interrupted_cursors();
-        Turn { session, succeeded: false, is_named: false }
+        self.list(&mut session);
+        Turn { client: self, session, succeeded: false, is_named: false, only_begins: false }
     }
 
     /// For a call that has the turn and waits for its client's rows. A driver whose source of rows has failed may leave
@@ -396,10 +396,13 @@ impl Client {
 
 /// One call's use of its session. Unless it ends with `commit`, the transaction is undone.
 pub struct Turn<'a> {
+    client: &'a Client,
     session: tokio::sync::MutexGuard<'a, Session>,
     succeeded: bool,
     /// The call has named the open transaction, or a statement that was prepared in it.
     pub is_named: bool,
+    /// A driver begins its next transaction at once. That holds nothing yet, and so may be idle for any time.
+    pub only_begins: bool,
 }
 
 impl Turn<'_> {
@@ -424,6 +427,9 @@ impl Drop for Turn<'_> {
         if !self.succeeded {
             self.session.fail();
         }
+        let patience = self.session.wait_for_client().filter(|_| !self.only_begins);
+        let presence = &mut *self.client.presence.lock();
+        (presence.canceller, presence.patience) = (None, patience);
     }
 }
 

@@ -137,7 +137,7 @@ async fn call(
     reset: Reset,
 ) {
     let ((head, mut incoming), arrived) = (request.into_parts(), tokio::time::Instant::now());
-    let (mut token, mut login, mut follows_commit) = (None, None, false);
+    let (mut token, mut login, mut busy, mut follows_commit) = (None, None, None, false);
     let method = service::method(head.uri.path());
     let is_adbc = head.headers.get(USER_AGENT).is_some_and(|agent| agent.as_bytes().starts_with(ADBC));
     let origin = attached.origin(head.extensions.get::<Direct>().is_some());
@@ -152,11 +152,12 @@ async fn call(
         let found = frontend.clients.find(&frontend, &attached, credentials.as_ref(), method == "Handshake");
         let found = found.await;
         follows_commit = method == "DoGet" && answer::follows_commit(&mut incoming).await;
-        let is_gone = found.as_ref().is_err_and(|error| *error == clients::gone());
+        let is_gone = found.as_ref().is_err_and(|error| error.message == clients::gone().message);
         if is_gone && method == "DoAction" && service::may_follow_commit(&mut incoming).await {
             return Err(status::commit_forgotten(&clients::gone()));
         }
         let Caller { client, token: offered } = found?;
+        busy = Some(client.busy());
         for name in DATABASE_HEADERS.iter().flat_map(|&header| head.headers.get_all(header)).filter(|it| !it.is_empty())
         {
             session::check_database(&String::from_utf8_lossy(name.as_bytes()), &client.user)?;
@@ -219,6 +220,7 @@ async fn call(
         Some(login) => threads.run(&engine, login, |_| send).await.ok(),
         None => send.await.ok(),
     };
+    drop(busy);
     // The driver may drop its new token. Pings then show that it had the reply in time, unless a proxy answers them.
     let told = new_epoch.filter(|_| is_adbc && origin.is_direct);
     if let Some((epoch, client)) = told.zip(attached.client_of(credentials.as_ref())) {

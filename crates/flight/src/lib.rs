@@ -14,6 +14,7 @@ mod intake;
 mod keys;
 mod limits;
 mod metadata;
+mod presence;
 mod resets;
 mod service;
 mod statements;

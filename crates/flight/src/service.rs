@@ -79,6 +79,7 @@ impl<'a> Call<'a> {
             return Err(error);
         }
         turn.set_canceller(self.canceller.clone());
+        self.client.presence.lock().canceller = Some(self.canceller.clone());
         turn.set_arrival(Some(self.arrived));
         let is_new =
             turn.transaction_status() == TransactionStatus::Idle || self.client.state.lock().is_transaction_late;

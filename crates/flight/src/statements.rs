@@ -242,6 +242,7 @@ impl<'a> Call<'a> {
         let name = state.new_handle();
         (state.transaction, state.is_transaction_late, state.ending) = (Some(name), is_late, Ending::No);
         state.epochs.advance(self);
+        turn.only_begins = true;
         turn.pass();
         Ok((handle_bytes(name), state.epochs.current()))
     }

@@ -11,9 +11,10 @@ use std::{
 
 use model::{Result, Tenant};
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 
 use crate::{
-    Backstop, Priority, SpillFile, Spooled, Tenancy, Watch, crowding,
+    Allowance, Backstop, Priority, SpillFile, Spooled, Tenancy, Watch, crowding,
     file_calls::await_lock,
     hot_cache::Spare,
     loans::Loans,
@@ -65,6 +66,7 @@ struct Demand {
     peak_bytes: AtomicUsize,
     refused_at: Mutex<Option<Instant>>,
     tenancy: Mutex<Weak<Tenancy>>,
+    allowance: Mutex<Weak<Allowance>>,
     /// Its tenant has a quota, which holds even while memory is ample.
     has_quota: AtomicBool,
     /// Work that is running for the account, and would stop if it were told to.
@@ -329,6 +331,18 @@ impl Account {
         self.0.spilled.was_squeezed.store(false, Relaxed);
         self.0.demand.has_quota.store(tenant.limits.memory_mib.is_some(), Relaxed);
         tenancy
+    }
+
+    /// The tasks that are spawned for it from now on leave the first of these pools for the second, once they have run long.
+    pub fn allow_as_short(&self, pools: (&Handle, &Handle), priority: Priority) -> Arc<Allowance> {
+        let (tenants, tenant) = (self.0.governor.tenants.clone(), self.0.spilled.tenant.get().cloned());
+        let allowance = Arc::new(Allowance::new(pools, priority, tenants, tenant));
+        *self.0.demand.allowance.lock() = Arc::downgrade(&allowance);
+        allowance
+    }
+
+    pub(crate) fn allowance(&self) -> Option<Arc<Allowance>> {
+        self.0.demand.allowance.lock().upgrade()
     }
 
     /// Its spill files count as this tenant's. They can take room from a tenant who has more, and lose theirs to one who has less.

@@ -47,7 +47,7 @@ impl<T> Owner<T> for TheNode {
     }
 }
 
-impl<T: 'static> Owner<Result<T>> for Watch {
+impl<T: Send + 'static> Owner<Result<T>> for Watch {
     fn own(
         self,
         work: impl Future<Output = Result<T>> + Send + 'static,
@@ -63,7 +63,7 @@ impl<T: 'static> Owner<Result<T>> for Watch {
     }
 }
 
-impl<T: 'static> Owner<Result<T>> for Caller {
+impl<T: Send + 'static> Owner<Result<T>> for Caller {
     fn own(
         self,
         work: impl Future<Output = Result<T>> + Send + 'static,

@@ -222,7 +222,7 @@ impl Drop for Task {
 pub(crate) fn in_turns<F: Future + Unpin>(
     tenancy: Option<Arc<Tenancy>>,
     mut work: F,
-) -> impl Future<Output = F::Output> {
+) -> impl Future<Output = F::Output> + Unpin {
     let mut task = tenancy.map(Task::new);
     poll_fn(move |context| {
         let mut work = |context: &mut Context| std::pin::Pin::new(&mut work).poll(context);

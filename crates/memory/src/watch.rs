@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use crate::{
     Account, batch_bytes,
     ceiling::{self, Asked},
-    crowding, tenants,
+    crowding, overstay, tenants,
 };
 
 /// For loops whose steps take a few nanoseconds each.
@@ -252,11 +252,14 @@ pub(crate) fn out_of_memory(detail: &str) -> Error {
 }
 
 /// `poll_for` as a whole task, which also takes turns with other tenants' tasks.
-pub(crate) fn task_for<T>(
+pub(crate) fn task_for<T: Send + 'static>(
     watch: Option<Watch>,
-    work: impl Future<Output = Result<T>>,
+    work: impl Future<Output = Result<T>> + Send + 'static,
 ) -> impl Future<Output = Result<T>> {
-    tenants::in_turns(watch.as_ref().and_then(|watch| watch.0.account.tenancy()), poll_for(watch, work))
+    let account = watch.as_ref().map(|watch| &watch.0.account);
+    let tenancy = account.and_then(Account::tenancy);
+    let allowance = account.filter(|_| tenancy.is_none()).and_then(Account::allowance);
+    overstay::within(allowance, tenants::in_turns(tenancy, poll_for(watch, work)))
 }
 
 fn poll_for<T>(watch: Option<Watch>, work: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> + Unpin {

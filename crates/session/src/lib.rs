@@ -28,6 +28,7 @@ pub use scheduler::{
     ClientMemory, Grant, Held, MessageGrant, Quota, QuotaLimits, StatementMemory, first_of_largest_user,
 };
 pub use session::{Retries, Session, TransactionStatus};
+pub use sql::Signal;
 pub use statement::Description;
 pub use system::BUCKET_SECONDS;
 pub use threads::SessionThreads;

@@ -57,6 +57,7 @@ mod transfer;
 mod uncommitted;
 mod upkeep;
 mod windows;
+mod without_disk;
 mod write;
 mod writers;
 

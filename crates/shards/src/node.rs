@@ -277,7 +277,12 @@ impl Shards {
             // Whatever keeps this node from getting the file, another may have it.
             async move {
                 let mut fetch = Unfinished(Some((&shards, file, &segment)));
-                let repaired = shards.repair(file, &segment, Pace::Full).await;
+                let repaired = match shards.repair(file, &segment, Pace::Full).await {
+                    Err(error) if error.state == model::SqlState::DISK_FULL && segment.is_narrow() => {
+                        shards.fetch_into_memory(file, &segment).await.ok_or(error)
+                    }
+                    repaired => repaired,
+                };
                 fetch.0.take();
                 repaired.map_err(|error| shards.unreadable(file, &segment, error).blaming_replica_on(shards.0.me))
             }

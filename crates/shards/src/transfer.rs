@@ -377,6 +377,6 @@ impl Shards {
     }
 }
 
-fn hung_up(node: NodeId) -> Error {
+pub(crate) fn hung_up(node: NodeId) -> Error {
     Error::unreachable(node, "it ended a transfer without an answer")
 }

@@ -20,6 +20,7 @@ mod attempts;
 mod chaos;
 mod clones;
 mod cluster;
+mod convoys;
 mod deadlines;
 mod disk;
 mod drains;

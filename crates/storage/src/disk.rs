@@ -165,6 +165,21 @@ impl Disk {
         self.packs.open_segment(path)
     }
 
+    /// Lets a segment that has no file be opened all the same, for as long as any handle on it lives. None if the bytes
+    /// are not the `expected` ones.
+    pub fn keep_in_memory(
+        &self,
+        path: PathBuf,
+        bytes: Vec<u8>,
+        expected: Fingerprint,
+        room: memory::Reservation,
+    ) -> Option<StoredFile> {
+        let segment = Arc::new(crate::stored_file::InMemory { bytes, _reservation: Some(room) });
+        let file = StoredFile::sharing(segment.clone());
+        (file.fingerprint().ok()? == expected).then(|| self.packs.keep_in_memory(path, &segment))?;
+        Some(file)
+    }
+
     /// The segment's length, if it is there.
     pub fn stored_bytes(&self, path: &Path) -> Option<u64> {
         self.packs.stored_bytes(path)

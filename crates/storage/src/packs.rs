@@ -21,7 +21,7 @@ use model::Result;
 use parking_lot::RwLock;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{StoredFile, open_file};
+use crate::{StoredFile, open_file, stored_file::InMemory};
 
 pub(crate) const PACKS_FOLDER: &str = "packs";
 
@@ -64,6 +64,8 @@ struct State {
     next_number: u64,
     /// The packs that scans have opened last, the latest first.
     scanned: Vec<(Arc<Path>, Arc<StoredFile>)>,
+    /// Segments that the disk had no room for.
+    in_memory: HashMap<PathBuf, std::sync::Weak<InMemory>>,
 }
 
 #[derive(Clone)]
@@ -238,8 +240,22 @@ impl Packs {
     pub fn open_segment(&self, path: &Path) -> Result<StoredFile> {
         match self.record(path) {
             Some(record) => Ok(open_file(&record.pack)?.part(record.segment_start(), record.bytes)),
-            None => open_file(path),
+            None => open_file(path).or_else(|missing| {
+                self.state
+                    .read()
+                    .in_memory
+                    .get(path)
+                    .and_then(|it| it.upgrade())
+                    .map(StoredFile::sharing)
+                    .ok_or(missing)
+            }),
         }
+    }
+
+    pub fn keep_in_memory(&self, path: PathBuf, segment: &Arc<InMemory>) {
+        let in_memory = &mut self.state.write().in_memory;
+        in_memory.retain(|_, it| it.strong_count() > 0);
+        in_memory.insert(path, Arc::downgrade(segment));
     }
 
     /// As `open_segment`, but a pack stays open for the next scans. Walking its path takes longer than reading a small

@@ -28,7 +28,12 @@ pub struct StoredFile {
 
 enum Place {
     File(Arc<File>),
-    Memory(Vec<u8>),
+    Memory(Arc<InMemory>),
+}
+
+pub(crate) struct InMemory {
+    pub bytes: Vec<u8>,
+    pub _reservation: Option<memory::Reservation>,
 }
 
 /// It changes when a file is replaced or written to.
@@ -65,6 +70,10 @@ impl StoredFile {
     }
 
     pub(crate) fn in_memory(bytes: Vec<u8>) -> Self {
+        Self::sharing(Arc::new(InMemory { bytes, _reservation: None }))
+    }
+
+    pub(crate) fn sharing(bytes: Arc<InMemory>) -> Self {
         Self { bytes_in: Place::Memory(bytes), start: 0, bytes: None, stamp: None }
     }
 
@@ -80,7 +89,7 @@ impl StoredFile {
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         match &self.bytes_in {
             Place::File(file) => file.read_exact_at(buffer, self.start + offset),
-            Place::Memory(bytes) => bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer),
+            Place::Memory(it) => it.bytes.get(offset as usize..).unwrap_or_default().read_exact(buffer),
         }
     }
 
@@ -88,7 +97,7 @@ impl StoredFile {
     pub fn fingerprint(&self) -> Result<Fingerprint> {
         let file = match &self.bytes_in {
             Place::File(file) => file,
-            Place::Memory(bytes) => return Ok(Fingerprint { bytes: bytes.len() as u64, checksum: xxh3_64(bytes) }),
+            Place::Memory(it) => return Ok(Fingerprint { bytes: it.bytes.len() as u64, checksum: xxh3_64(&it.bytes) }),
         };
         // The kernel keeps whatever page, of any size, is not wholly within a range. So all of a pack's are dropped.
         #[cfg(target_os = "linux")]

@@ -1,4 +1,4 @@
-//! This node's sessions over PostgreSQL's protocol: its part of `pg_stat_activity`, and the signals that they can be sent.
+//! This node's sessions: its part of `pg_stat_activity`, and the signals that they can be sent.
 
 use std::{
     collections::{BTreeMap, BTreeSet},

@@ -234,7 +234,8 @@ impl Run {
     async fn run_wave(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<BTreeSet<NodeId>> {
         let LongQuery { planner, results, stage, .. } = work;
         let assignment = attempt.assignment();
-        let Some(wave) = stage.next_wave(&assignment, work.step_rows, self.scope.tracker.repeated(), results) else {
+        let sizes = (work.step_rows, self.scope.node.workers);
+        let Some(wave) = stage.next_wave(&assignment, sizes, self.scope.tracker.repeated(), results) else {
             return Ok(BTreeSet::new());
         };
         let all_rows = (work.earlier_rows + work.later_rows.max(stage.all_rows())).max(1.0);

@@ -29,12 +29,18 @@ use crate::Scope;
 /// Rows take about this many times as much in memory as in frames.
 const DECODED_BYTES_PER_BYTE: u64 = 4;
 
+/// A wave is expected to take each worker over twenty times this. After one that took less, the rest of its step is not worth
+/// dividing: each run waits for the slowest node, while the statement keeps others in the queue.
+const CHEAP_WAVE: Duration = Duration::from_millis(5);
+
 pub struct Steps {
     /// The first is under way.
     left: VecDeque<Step>,
     ended_steps: u32,
     /// The splits that its finished waves have read.
     done: BTreeSet<SplitId>,
+    /// The CPU time of the last of those waves, on all nodes.
+    last_wave_cpu: Option<Duration>,
     /// What the finished runs have made and used. Its profile has the stage's own operators.
     outcome: Finished,
     /// For each of those, whether its step has ended.
@@ -54,6 +60,7 @@ impl Steps {
             left: steps.into(),
             ended_steps: 0,
             done: BTreeSet::new(),
+            last_wave_cpu: None,
             outcome: Finished { profile, ..Finished::default() },
             is_complete: vec![false; operators],
             is_stopped: false,
@@ -104,7 +111,7 @@ impl Steps {
     pub fn next_wave(
         &mut self,
         assignment: &Assignment,
-        step_rows: f64,
+        (step_rows, workers): (f64, usize),
         lost: Duration,
         results: &Results,
     ) -> Option<Wave> {
@@ -120,7 +127,9 @@ impl Steps {
                 return None;
             }
         }
-        Some(waves::next(self.step(), &self.done, assignment, step_rows, !lost.is_zero()))
+        let cheap = CHEAP_WAVE * (assignment.owners().len() * workers) as u32;
+        let was_cheap = self.last_wave_cpu.is_some_and(|cpu| cpu < cheap);
+        Some(waves::next(self.step(), &self.done, assignment, step_rows, !lost.is_zero(), was_cheap))
     }
 
     /// The job for `End::Measure`. It reads only what it must, and holds nothing.
@@ -146,6 +155,8 @@ impl Steps {
             return Err(Error::internal("two waves have read the same split"));
         }
         self.done.extend(splits);
+        self.last_wave_cpu =
+            Some(finished.profile.operators.iter().map(|it| it.cpu).sum::<Duration>() + finished.profile.sink_cpu);
         self.add_profile(&finished.profile);
         let (step, outcome, mut is_last) = (&self.left[0], &mut self.outcome, wave.is_last);
         let mut measured = || finished.measurements.pop().ok_or_else(|| Error::internal("a step was not measured"));
@@ -180,6 +191,7 @@ impl Steps {
         let origins = self.left.pop_front().into_iter().flat_map(|step| step.origins);
         origins.filter(|it| it.is_counted).for_each(|it| self.is_complete[it.operator] = true);
         self.done.clear();
+        self.last_wave_cpu = None;
         self.ended_steps += 1;
     }
 

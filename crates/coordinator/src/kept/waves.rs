@@ -31,7 +31,15 @@ pub struct Wave {
 }
 
 /// The wave that follows those which have read the `done` splits. It takes equally many from each owner that has enough left.
-pub fn next(step: &Step, done: &BTreeSet<SplitId>, assignment: &Assignment, step_rows: f64, has_failed: bool) -> Wave {
+/// If the last one `was_cheap`, the estimate was far too high, and this one takes all.
+pub fn next(
+    step: &Step,
+    done: &BTreeSet<SplitId>,
+    assignment: &Assignment,
+    step_rows: f64,
+    has_failed: bool,
+    was_cheap: bool,
+) -> Wave {
     let whole = Wave { splits: None, is_last: true, is_even: true, done_share: 0.0, share: 1.0, rows: step.rows };
     let Some(waves) = &step.waves else { return whole };
     let risk = (assignment.owners().len() as f64 * step.rows / step_rows / SAFE_WORK).max(1.0);
@@ -47,7 +55,7 @@ pub fn next(step: &Step, done: &BTreeSet<SplitId>, assignment: &Assignment, step
     let each = count.div_ceil(assignment.owners().len()).div_ceil((wanted as usize).clamp(1, MOST_WAVES));
     // A few splits that are over would make a wave in which most nodes are idle. They join the one before.
     let beyond: usize = left.values().map(|splits| splits.len().saturating_sub(each)).sum();
-    let is_last = 2 * beyond < each * assignment.owners().len();
+    let is_last = 2 * beyond < each * assignment.owners().len() || was_cheap && !has_failed && step_rows > 0.0;
     let each = if is_last { usize::MAX } else { each };
     let taken = Vec::from_iter(left.values().map(|splits| &splits[..each.min(splits.len())]));
     let is_even = taken.len() == assignment.owners().len() && taken.iter().all(|it| it.len() == taken[0].len());
@@ -81,6 +89,10 @@ mod tests {
 
     /// The sizes of the waves of a step of 100 rows, if a node is lost after so many of them.
     fn sizes(step_rows: f64, repeated_rows: f64, lost_after: usize) -> Vec<usize> {
+        sizes_if(false, step_rows, repeated_rows, lost_after)
+    }
+
+    fn sizes_if(are_cheap: bool, step_rows: f64, repeated_rows: f64, lost_after: usize) -> Vec<usize> {
         let plan = Plan { operator: Operator::Input, inputs: vec![], columns: vec![] };
         let (end, waves) = (End::Sink(Sink::Write), Some(Waves { source: Source::Table(TableId(1)), repeated_rows }));
         let step = Step { plan, nodes: Nodes::Owners, end, origins: vec![], payer: 0, rows: 100.0, waves };
@@ -88,7 +100,7 @@ mod tests {
         loop {
             let has_failed = sizes.len() >= lost_after;
             let assignment = without(if has_failed { &[NodeId(2)] } else { &[] });
-            let wave = next(&step, &done, &assignment, step_rows, has_failed);
+            let wave = next(&step, &done, &assignment, step_rows, has_failed, are_cheap && !done.is_empty());
             let splits = wave.splits.unwrap_or_else(|| (0..SHARDS).map(SplitId).collect());
             assert!(!splits.is_empty() && splits.iter().all(|&split| done.insert(split)));
             sizes.push(splits.len());
@@ -104,6 +116,13 @@ mod tests {
         for step_rows in [0.0, 10.0, 25.0, 30.0, 1000.0] {
             (0..10).for_each(|lost_after| assert!(sizes(step_rows, 0.0, lost_after).len() <= 10));
         }
+    }
+
+    #[test]
+    fn a_cheap_wave_is_followed_by_all_the_rest_unless_work_has_been_lost_or_is_always_kept() {
+        assert_eq!(sizes_if(true, 10.0, 0.0, 9), [6, 42]);
+        assert_eq!(sizes_if(true, 10.0, 0.0, 1), sizes(10.0, 0.0, 1));
+        assert_eq!(sizes_if(true, 0.0, 0.0, 9), [6; 8]);
     }
 
     #[test]

@@ -1,10 +1,12 @@
 //! A recursion may end early if every reader of it is under a LIMIT that has its rows.
 //!
-//! Between the two may stand only operators that treat each row by itself, and the LIMIT must take earlier rounds first,
+//! Between the two may stand only operators that treat each row by itself, or UNION ALL, and the LIMIT must take earlier rounds first,
 //! or any rows at all. So each round adds to its input, and no later round could change what it keeps.
 
+use std::ops::RangeInclusive;
+
 use model::{
-    Column,
+    Column, Expr, SortKey,
     logical::{JoinKind, Logical, Query, Recursion, Window, WindowFunction},
 };
 
@@ -39,7 +41,17 @@ fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
         let (input, order, count) = (input.clone(), inner.clone(), Some(count.saturating_add(*offset)));
         return lack(&Logical::Limit { input, order, offset: *skipped, count }, query, recursion);
     }
-    (unfinished_reads(input, recursion) == 1).then_some(())?;
+    (reads(input, &(recursion.latest..=recursion.all)) == 1).then_some(())?;
+    // A LIMIT of a UNION ALL takes no more from an input than it would from that alone.
+    if let Logical::Union { inputs, columns } = below_maps(input) {
+        let (side, own) = inputs.iter().find(|(side, _)| reads(side, &(recursion.all..=recursion.all)) == 1)?;
+        let in_side =
+            |key: &SortKey| Some(SortKey { column: own[columns.iter().position(|&it| it == key.column)?], ..*key });
+        let mut order = order.iter().map(in_side).collect::<Option<Vec<_>>>()?;
+        order.retain(|key| !is_literal(side, key.column));
+        let limit = Logical::Limit { input: Box::new(side.clone()), order, offset: *offset, count: Some(*count) };
+        return lack(&limit, query, recursion);
+    }
     let mut added = Logical::clone(input);
     let Logical::Shared { index, columns } = reader(&mut added, recursion.all)? else { return None };
     let [all, latest] = [recursion.all, recursion.latest].map(|index| query.shared[index].columns());
@@ -49,7 +61,10 @@ fn lack(limit: &Logical, query: &Query, recursion: &Recursion) -> Option<Lack> {
         *source = latest[all.iter().position(|it| it == source)?];
     }
     let added = (!keeps_each_row(&added, round)).then_some((added, round));
-    let is_foreseeable = added.as_ref().is_none_or(|it| can_be_counted_ahead(&it.0, round, vec![]));
+    // Shared results that come after the recursion are not there yet.
+    let is_foreseeable = added.as_ref().is_none_or(|(added, _)| {
+        reads(added, &(recursion.all + 1..=usize::MAX)) == 0 && can_be_counted_ahead(added, round, vec![])
+    });
     (is_foreseeable && order.first().is_none_or(|key| key.column == round))
         .then_some(Lack { rows: count.saturating_add(*offset), added })
 }
@@ -85,12 +100,17 @@ fn only_numbers(window: &Window, round: Column) -> bool {
         && window.order.first().is_none_or(|key| key.column == round)
 }
 
-/// How often it reads the recursion, or a result that comes after it.
-fn unfinished_reads(plan: &Logical, recursion: &Recursion) -> usize {
+/// How often it reads one of these shared results.
+fn reads(plan: &Logical, shared: &RangeInclusive<usize>) -> usize {
     match plan {
-        Logical::Shared { index, .. } => usize::from(*index >= recursion.latest),
-        _ => plan.inputs().into_iter().map(|input| unfinished_reads(input, recursion)).sum(),
+        Logical::Shared { index, .. } => usize::from(shared.contains(index)),
+        _ => plan.inputs().into_iter().map(|input| reads(input, shared)).sum(),
     }
+}
+
+fn is_literal(plan: &Logical, column: Column) -> bool {
+    let Logical::Map { input, exprs } = plan else { return false };
+    exprs.iter().any(|it| it.0 == column && matches!(it.1, Expr::Literal(..))) || is_literal(input, column)
 }
 
 fn reader(plan: &mut Logical, all: usize) -> Option<&mut Logical> {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use sql::Signal;
 use system::SessionState;
 
+use super::Block;
 use crate::{Session, TransactionStatus};
 
 impl Session {
@@ -13,6 +14,19 @@ impl Session {
         let user = (self.login.name(), self.login.user_id());
         self.activity = Some(self.engine.system.sessions.list(backend_pid, user, &self.database, signal));
         self.backend_pid = backend_pid;
+    }
+
+    pub fn is_listed(&self) -> bool {
+        self.activity.is_some()
+    }
+
+    /// For a session that outlives its client. It is no longer listed, and its transaction fails beyond any savepoint.
+    pub fn abandon(&mut self) {
+        if let Block::Explicit { savepoints, .. } = &mut self.block {
+            *savepoints = Default::default();
+        }
+        self.fail();
+        self.activity = None;
     }
 
     /// The client is told that it may send the next request. Gives how long it has for that, if there is a limit.

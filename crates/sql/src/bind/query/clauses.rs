@@ -141,10 +141,10 @@ impl QueryBinder<'_> {
             ])?;
             if *recursive && mentions(query, &names[at..=at]) > 0 {
                 let rows = self.recursion(query, alias)?;
-                self.ctes.push((names[at].clone(), rows));
+                self.ctes.push((names[at].clone(), rows, None));
                 continue;
             }
-            let rows = self.query(query)?;
+            let (rows, number) = self.holding_needs_back(|binder| binder.query(query))?;
             if self.draws.pending.len() > calls_before {
                 return Err(misplaced());
             }
@@ -155,7 +155,7 @@ impl QueryBinder<'_> {
             let plan =
                 self.builder.share(plan, columns, *materialized == Some(ast::CteAsMaterialized::Materialized))?;
             let outputs = fields.into_iter().map(|field| (field.name, field.column.into())).collect();
-            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }));
+            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }, Some(number)));
         }
         Ok(())
     }

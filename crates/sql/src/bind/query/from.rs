@@ -113,11 +113,12 @@ impl QueryBinder<'_> {
     fn named_relation(&mut self, written: &ast::ObjectName, alias: &Option<ast::TableAlias>) -> Result<Relation> {
         let name = &Name::new(written)?;
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
-        let cte = self.ctes.iter().rev().find(|(own, _)| *own == name.name && name.schema.is_none());
-        if let Some((_, Rows { plan, outputs, order })) = cte {
+        let cte = self.ctes.iter().rev().find(|(own, ..)| *own == name.name && name.schema.is_none());
+        if let Some(&(_, Rows { ref plan, ref outputs, ref order }, number)) = cte {
             let (plan, renaming) = self.builder.copy(plan)?;
             let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
             let order = order.renamed(&renaming);
+            number.into_iter().for_each(|number| self.read_with_query(number));
             return self.relation(Rows { plan, outputs, order }, &name.name, alias);
         }
         if let Some(relation) = self.table_of_lake(name, alias)? {

@@ -48,6 +48,7 @@ mod types;
 mod values;
 mod views;
 mod window;
+mod with_needs;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -90,8 +91,9 @@ pub struct QueryBinder<'a> {
     pub draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
-    /// The WITH queries that are visible, outermost first.
-    ctes: Vec<(String, Rows)>,
+    /// The WITH queries that are visible, outermost first, each with its number in `with_needs` unless it is recursive.
+    ctes: Vec<(String, Rows, Option<usize>)>,
+    with_needs: with_needs::WithNeeds,
     /// The columns and aggregates that the text has named so far, in its order and as often as it does.
     mentions: Vec<Column>,
     /// Tables with the columns that it takes SELECT to name, as for the table that a statement changes.
@@ -144,6 +146,7 @@ impl<'a> QueryBinder<'a> {
             draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
+            with_needs: Default::default(),
             mentions: Vec::new(),
             unread: Vec::new(),
             names_written_column: false,

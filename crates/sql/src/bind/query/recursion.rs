@@ -76,7 +76,7 @@ impl QueryBinder<'_> {
         let latest = self.builder.next_shared();
         self.builder.share_round(plan, own, latest_columns.clone())?;
         let reader = self.reader(latest, &latest_columns, &names);
-        self.ctes.push((name.clone(), Rows { order: RowOrder::default(), ..reader }));
+        self.ctes.push((name.clone(), Rows { order: RowOrder::default(), ..reader }, None));
 
         let Rows { plan, outputs, .. } = self.set_expr(further)?;
         refuse(&[(!self.builder.reads_shared(&plan, latest), "a recursive term that hides or ignores its own query")])?;
