@@ -131,6 +131,10 @@ fn keeps_each_row(plan: &Logical, round: Column) -> bool {
         Logical::Map { input, .. } | Logical::Join { kind: JoinKind::Left | JoinKind::Mark(_), left: input, .. } => {
             keeps_each_row(input, round)
         }
+        // A scalar subquery.
+        Logical::Join { kind: JoinKind::Inner, left, right, on } if *on == Expr::TRUE => {
+            matches!(&**right, Logical::Aggregate { keys, .. } if keys.is_empty()) && keeps_each_row(left, round)
+        }
         Logical::Window { input, window } => only_numbers(window, round) && keeps_each_row(input, round),
         Logical::Unnest { input, unnest } => unnest.is_regular && unnest.rows_each > 0 && keeps_each_row(input, round),
         _ => plan.inputs().is_empty(),
