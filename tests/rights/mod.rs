@@ -40,9 +40,13 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     assert_eq!(ann.row("SELECT * FROM hr.total").await, "30");
     let unread = "WITH a AS MATERIALIZED (SELECT 1 / (id - 1) FROM hr.pay), b AS (TABLE mine), c AS (SELECT FROM a, b)";
     assert_eq!(ann.row(&format!("{unread} SELECT 1")).await, "1");
-    for reader in
-        ["TABLE a", "TABLE b", "TABLE c", ", d AS (SELECT EXISTS (TABLE c)) TABLE d", "DELETE FROM own USING c"]
-    {
+    for reader in [
+        "SELECT FROM a",
+        "SELECT FROM b",
+        "SELECT FROM c",
+        ", d AS (SELECT EXISTS (TABLE c)) SELECT FROM d",
+        "DELETE FROM own USING c",
+    ] {
         assert_eq!(ann.state(&format!("{unread} {reader}")).await, "42501", "{reader}");
     }
     for sql in [
