@@ -475,3 +475,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3143](3143-large-uploads-and-the-metadata-service.md) Large uploads, and the metadata service
 - [3146](3146-joins-over-iceberg-against-duckdb.md) Joins over Iceberg against DuckDB
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
+- [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
+- [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads

@@ -676,3 +676,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3145](3145-a-read-only-session-appended.md) A read-only session appended to an Iceberg table
 - [3008](3008-a-subscription-rounded-its-keys.md) A subscription rounded its keys
 - [3009](3009-truncations-grew-the-nodes.md) Truncations grew the nodes
+- [3262](3262-a-flight-session-could-not-be-ended.md) An idle Flight session held up a drain, and could not be ended
+- [3263](3263-a-full-disk-could-not-read-a-narrow-table.md) A full disk could not read a narrow table
+- [3264](3264-an-unread-with-query-took-privileges.md) A WITH query that nothing read took privileges
+- [3265](3265-a-limit-did-not-end-some-recursions.md) A LIMIT did not end a recursion under UNION ALL, or beside a volatile subquery

@@ -1,0 +1,16 @@
+# A short statement that runs long moves to the heavy threads
+
+**Problem.** Beside all of the night's statements, analysts' slowest 1% waited 2.2 and 7.4 times as long ([3080](3080-long-work-yields-to-queries.md)). A wide `MERGE` passed for short, and then ran for half a second at ten times the priority of their heavy queries.
+
+| Option | Verdict |
+|---|---|
+| Price wide rows in `MERGE` and `UPDATE` | It mends one estimate. Any other that is too low does the same. |
+| Start the statement again as a heavy one | The coordinator would have to hear of each node's CPU time, and the work so far is lost. |
+| Make the short thread nicer during such a turn | A process without privileges cannot undo that, and the tenants' turns would not count it. |
+| **Move its tasks** | Chosen. A task is a boxed future that may run on any thread. So it is handed to the heavy pool between two turns, and its old task waits for it there. |
+
+Each node decides alone, from the CPU time of the statement's turns: 50 ms of each thread for a write, and 200 ms for a query. A write then is long work at once, and a query after ten seconds, as any heavy one.
+No message changes. So other nodes than its coordinator do not know whose it is, and there all such statements are one tenant of the default weight.
+It keeps its short ticket, until others wait for that. It keeps no work and leaves no slow node, as before.
+
+The cost is two readings of the clock in each turn of a short statement.
