@@ -9,8 +9,10 @@
 | Make the short thread nicer during such a turn | A process without privileges cannot undo that, and the tenants' turns would not count it. |
 | **Move its tasks** | Chosen. A task is a boxed future that may run on any thread. So it is handed to the heavy pool between two turns, and its old task waits for it there. |
 
-Each node decides alone, from the CPU time of the statement's turns: 50 ms of each thread for a write, and 200 ms for a query. A write then is long work at once, and a query after ten seconds, as any heavy one.
+Each node decides alone, from the CPU time of the statement's turns: 50 ms of each thread for a write, and a second for a query. A write then is long work at once, and a query after ten seconds, as any heavy one.
 No message changes. So other nodes than its coordinator do not know whose it is, and there all such statements are one tenant of the default weight.
 It keeps its short ticket, until others wait for that. It keeps no work and leaves no slow node, as before.
+
+A query first had 200 ms. But one that is rightly short comes near that on a slow machine, and in a crowd of short statements it would then get a tenth of a core.
 
 The cost is two readings of the clock in each turn of a short statement.

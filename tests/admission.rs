@@ -93,6 +93,11 @@ async fn heavy_work_is_done_by_threads_that_give_way() {
         let worked = [threads(busy).0 - before[0], threads(idle).0 - before[1], threads("control").0 - before[2]];
         assert!(worked[0] > 4 * (worked[1] + worked[2]), "{busy}: {worked:?}");
     }
+    // It passes for short, and moves once it has had a tenth of a second.
+    let before = ["heavy", "short"].map(|name| threads(name).0);
+    client.run("CREATE TABLE t AS SELECT max(md5(repeat(n::text, 200))) FROM generate_series(1, 600000) n").await;
+    let worked = [threads("heavy").0 - before[0], threads("short").0 - before[1]];
+    assert!(worked[0] > 2 * worked[1] && worked[1] > 0, "{worked:?}");
     // Threads that a busy machine has starved take equal turns for two seconds.
     eventually("heavy threads give way", async || threads("heavy").1 == (threads("short").1 + 10).min(19)).await;
 }

@@ -23,10 +23,10 @@ use crate::{
     tenants::{Tenants, in_turns},
 };
 
-/// Of each thread. It is several times what the largest short query is expected to take, since somebody waits for its answer.
-const QUERY_ALLOWANCE: Duration = Duration::from_millis(200);
+/// Of each thread. It is ten times what the largest short query is expected to take, since somebody waits for its answer.
+const QUERY_ALLOWANCE: Duration = Duration::from_secs(1);
 
-/// A small commit takes a fiftieth of this.
+/// A write gains nothing by going before queries, unless it is as small as a transaction's usual ones.
 const WRITE_ALLOWANCE: Duration = Duration::from_millis(50);
 
 /// The CPU time that a short statement has left on the short threads of one node.
