@@ -50,6 +50,9 @@ async fn a_bad_line_is_named_and_undoes_the_whole_copy() {
         let context = format!("COPY t, line 200001{context}");
         assert_eq!((error.code().code(), error.where_()), (state, Some(context.as_str())));
     }
+    // The odd line end is found while the chunk with the bad value is still being parsed.
+    let error = refusal(client.copy(COPY, format!("{}7,cheap,x\n8,1,x\r\n", lines(model::BATCH_ROWS - 1))).await);
+    assert_eq!(error.where_(), Some(format!("COPY t, line {}, column price: \"cheap\"", model::BATCH_ROWS).as_str()));
     assert_eq!(client.row("SELECT count(*) FROM t").await, "10");
 }
 

@@ -78,7 +78,7 @@ impl Voter {
         tracing::info!("this node leads the catalog");
         self.office.lock().queue.open(self.tickets);
         tokio::select! {
-            never = self.end_leases() => never,
+            never = self.end_leases(node) => never,
             never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
@@ -167,7 +167,7 @@ impl Voter {
         self.raft.voter_ids().count() > 1 && heard.is_none_or(|heard| openraft::Instant::elapsed(&*heard) > time)
     }
 
-    async fn end_leases(&self) -> Infallible {
+    async fn end_leases(&self, node: &CatalogNode) -> Infallible {
         let (mut ticks, mut at_last_tick) = (0, self.machine.applied().borrow().version);
         let mut readable_ticks = 0;
         loop {
@@ -193,6 +193,8 @@ impl Voter {
             }
             readable_ticks += 1;
             at_last_tick = applied.version;
+            let nodes = node.follower.latest().members().iter().filter(|it| it.state == MemberState::Active).count();
+            self.office.lock().queue.set_nodes(nodes);
             self.office.lock().queue.tick();
             ticks += 1;
             sleep(TICK).await;

@@ -34,6 +34,13 @@ const BACKGROUND_PERCENT: usize = 50;
 /// One tenant's heavy writes get half of the tickets, or this many: a second one uses the cores while the first waits.
 const LEAST_BACKGROUND_TICKETS: usize = 2;
 
+/// A load keeps about this many nodes' threads busy, since one node parses and deals out all of its rows. So a large cluster
+/// has further tickets for loads, beyond the limit.
+const NODES_PER_LOAD: usize = 4;
+
+/// Each load also buffers rows on every node. It gets by with this part of the memory that a heavy ticket stands for.
+const MOST_LOADS_PER_HEAVY_TICKET: usize = 8;
+
 /// Who may run, and who is next. Each class has its own admission tickets. The next goes to the tenant who holds
 /// fewest for its weight. While one tenant holds all, perhaps for ever, there is one more for somebody else. If several do,
 /// that one comes after a wait. Statements that need much memory or spill space also share the `Room`, by the same rules.
@@ -53,6 +60,8 @@ struct Line {
     tickets: FairSemaphore<TenantId, Claimant>,
     /// Of these, how many may go to those that give way. Among heavy statements they are the loads, which may last for hours.
     giving_tickets: usize,
+    /// How many more of those may run, beyond the limit, while no other statement waits.
+    further_tickets: usize,
     /// How many ticks ago a holder last ended by itself.
     still_ticks: usize,
     /// For how many ticks some have waited, and none of them has got a ticket.
@@ -76,7 +85,14 @@ type Entry = fairness::Claim<TenantId, Claimant>;
 impl Default for Line {
     fn default() -> Self {
         let tickets = FairSemaphore::new(Limits::default());
-        Self { tickets, giving_tickets: 0, still_ticks: 0, stuck_ticks: 0, oldest_short_ticks: None }
+        Self {
+            tickets,
+            giving_tickets: 0,
+            further_tickets: 0,
+            still_ticks: 0,
+            stuck_ticks: 0,
+            oldest_short_ticks: None,
+        }
     }
 }
 
@@ -86,6 +102,12 @@ impl Queue {
         (self.short.tickets.limits.common, self.heavy.tickets.limits.common) = (limits.short, limits.heavy);
         (self.short.giving_tickets, self.heavy.giving_tickets) = (limits.short, limits.heavy.div_ceil(2));
         self.advance();
+    }
+
+    /// It holds from the next tick on.
+    pub fn set_nodes(&mut self, nodes: usize) {
+        let loads = (nodes / NODES_PER_LOAD).min(MOST_LOADS_PER_HEAVY_TICKET * self.heavy.tickets.limits.common);
+        self.heavy.further_tickets = loads.saturating_sub(self.heavy.giving_tickets);
     }
 
     /// At most half of the short tickets are lent, so loans that are no longer used never hold up the line.
@@ -132,7 +154,7 @@ impl Queue {
         });
         self.advance();
         self.short.tick(self.short.tickets.limits.common / 2, true);
-        self.heavy.tick(self.heavy.giving_tickets / 2, false);
+        self.heavy.tick((self.heavy.giving_tickets + self.heavy.further_tickets) / 2, false);
     }
 }
 
@@ -165,20 +187,21 @@ impl Line {
             return None;
         }
         // Every call for a snapshot comes here, and most of them find the line as the last one left it.
-        let is_free = lent < self.tickets.available();
+        let (further_held, has_further) = self.further();
+        let is_free = lent + self.tickets.held() < self.tickets.limits.common + further_held;
         let mut waiting = self.tickets.claims(Waiting).map(|it| &it.key).dedup();
         // Writes that hold all tickets let one query in beside them, whoever's it is.
         let only_writes_run = !is_free
             && self.tickets.claims(Holding).next().is_some()
             && self.tickets.claims(Holding).all(|it| it.value.room.is_background());
-        if !is_free && !only_writes_run && waiting.all(|tenant| self.tickets.held_by(tenant) > 0) {
+        if !is_free && !has_further && !only_writes_run && waiting.all(|tenant| self.tickets.held_by(tenant) > 0) {
             return None;
         }
         let holders = self.tickets.claims(Holding).collect_vec();
         let tenants = holders.iter().map(|it| &it.key).dedup().count();
         let is_stuck = self.stuck_ticks >= STANDSTILL_TICKS && tenants < MOST_USERS_AT_STANDSTILL;
         let has_spare = tenants == 1 || is_stuck;
-        if !is_free && !has_spare && !only_writes_run {
+        if !is_free && !has_further && !has_spare && !only_writes_run {
             return None;
         }
         let is_full = holders.iter().filter(|it| it.value.gives_way).count() >= self.giving_tickets;
@@ -187,7 +210,9 @@ impl Line {
             let is_query = !it.value.gives_way && !it.value.room.is_background();
             it.value.concurrency.is_none_or(|most| own < most.into())
                 && !self.has_enough_writes(it, &holders)
-                && if is_free {
+                && if has_further {
+                    true
+                } else if is_free {
                     !(it.value.gives_way && is_full)
                 } else {
                     own == 0 && has_spare || only_writes_run && is_query
@@ -210,6 +235,16 @@ impl Line {
         let ready = self.tickets.in_turn(|it| is_ready(it) && has_room(it));
         let next = ready.into_iter().min_by_key(|&id| self.tickets[id].value.room == Room::Exclusive)?;
         Some(self.writer_in_place_of(next, &holders).unwrap_or(next))
+    }
+
+    /// How many of the further tickets are held, and whether the next waiter may have one.
+    fn further(&self) -> (usize, bool) {
+        if self.further_tickets == 0 {
+            return (0, false);
+        }
+        let giving = self.tickets.claims(Holding).filter(|it| it.value.gives_way).count();
+        let Some(held) = giving.checked_sub(self.giving_tickets) else { return (0, false) };
+        (held, held < self.further_tickets && self.tickets.claims(Waiting).all(|it| it.value.gives_way))
     }
 
     /// A transaction waits once for each of its statements, and meets more conflicts the longer it lasts. So a tenant's
@@ -415,6 +450,30 @@ mod tests {
         queue.tick();
         assert_eq!(words(&loads), [GiveWay, Wait]);
         assert_eq!(words(&claim(&mut queue, Class::Heavy, 1)), [Granted]);
+    }
+
+    #[test]
+    fn a_large_cluster_runs_more_loads_as_far_as_its_nodes_have_memory_and_takes_no_ticket_from_queries() {
+        for (nodes, most) in [(7, 1), (20, 5), (400, 16)] {
+            let mut queue = queue();
+            queue.set_nodes(nodes);
+            let loads = Vec::from_iter((0..=most).map(|_| queue.claim(Claim::new("ann", Class::Heavy, true))));
+            assert_eq!(words(&loads), [vec![Granted; most], vec![Wait]].concat());
+            assert_eq!(words(&claim(&mut queue, Class::Heavy, 2)), [Granted, Wait]);
+        }
+    }
+
+    #[test]
+    fn loads_get_no_further_ticket_while_a_query_waits() {
+        let mut queue = queue();
+        queue.set_nodes(400);
+        let load = |queue: &mut Queue| queue.claim(Claim::new("ann", Class::Heavy, true));
+        let (first, mut queries) = (load(&mut queue), claim(&mut queue, Class::Heavy, 2));
+        let loads = [first, load(&mut queue), load(&mut queue)];
+        assert_eq!((words(&loads), words(&queries)), (vec![Granted, Wait, Wait], vec![Granted, Wait]));
+        queries.remove(0);
+        queue.advance();
+        assert_eq!((words(&loads), words(&queries)), (vec![Granted; 3], vec![Granted]));
     }
 
     fn needing(user: &str, queue: &mut Queue, rooms: &[Room]) -> Vec<watch::Receiver<Word>> {

@@ -19,6 +19,9 @@ use crate::{
 /// A write takes this much even when it is refused, since row groups of a few rows would slow every later scan.
 const LEAST_MEMORY_BYTES: usize = 4 << 20;
 
+/// But a large cluster runs dozens of loads at once, which share this part of the pool for that. Their segments are merged afterwards.
+const LOADS_POOL_PERCENT: usize = 75;
+
 /// What one batch may add to the segments that are being filled, before their memory is looked at.
 const ARRAYS_BETWEEN_CHECKS: usize = 4096;
 
@@ -171,8 +174,8 @@ impl<'a> Load<'a> {
         let mut bytes: usize = self.pieces.values().map(|piece| piece.writer.memory_bytes()).sum();
         // Its sketches are empty until it has seen rows, and in a merge it never does.
         let fixed_bytes = if self.statistics.rows() > 0 { self.statistics.memory_bytes() } else { 0 };
-        let mut largest_last = None;
-        while bytes > self.least_bytes && !self.reservation.try_resize(fixed_bytes + bytes) {
+        let (least_bytes, mut largest_last) = (self.least_bytes(), None);
+        while bytes > least_bytes && !self.reservation.try_resize(fixed_bytes + bytes) {
             let by_size = || {
                 let mut sizes: Vec<_> =
                     self.pieces.iter().map(|(&slot, piece)| (piece.writer.memory_bytes(), slot)).collect();
@@ -193,6 +196,14 @@ impl<'a> Load<'a> {
         }
         self.reservation.resize(fixed_bytes + bytes);
         Ok(())
+    }
+
+    fn least_bytes(&self) -> usize {
+        if self.origin == Origin::Query {
+            return self.least_bytes;
+        }
+        let shared_bytes = self.reservation.account().governor().pool_bytes() / 100 * LOADS_POOL_PERCENT;
+        self.least_bytes.min(shared_bytes / self.shards.0.running.loads().max(1))
     }
 
     fn has_too_many_files(&self) -> bool {

@@ -85,6 +85,11 @@ impl Running {
         !self.state.lock().writes.is_empty()
     }
 
+    /// How many writes take a client's rows.
+    pub fn loads(&self) -> usize {
+        self.state.lock().loads()
+    }
+
     pub fn has_parallel_load(&self) -> bool {
         self.state.lock().has_parallel_load()
     }

@@ -20,8 +20,8 @@ use tokio::{
 
 use super::{PostgresFrontend, wire::Wire};
 
-/// Beyond a few parsers, the one task that reads the socket and finds the line ends cannot keep them fed.
-const PARSER_LIMIT: usize = 4;
+/// Beyond so many parsers, the one task that reads the socket and finds the line ends cannot keep them fed.
+const PARSER_LIMIT: usize = 8;
 
 /// A chunk that is being parsed: its text, and the batch that it becomes.
 const CHUNK_BYTES: usize = 3 * BATCH_BYTES;
@@ -64,7 +64,7 @@ pub async fn receive(
         match request {
             Request::CopyData(piece) => {
                 lines.push(&piece.data);
-                while let Some(chunk) = lines.next_chunk()? {
+                while let Some(chunk) = load.after_earlier_errors(lines.next_chunk()).await? {
                     load.parse(chunk);
                     load.deliver_down_to(parsers - 1).await?;
                 }
@@ -100,7 +100,8 @@ pub async fn receive(
             }
         };
     }
-    load.parse(lines.finish()?);
+    let last = load.after_earlier_errors(lines.finish()).await?;
+    load.parse(last);
     load.deliver_down_to(0).await.map(|()| place)
 }
 
@@ -138,6 +139,14 @@ impl Load<'_> {
             let next = first + batch.num_rows().max(1);
             Ok((batch, (next < chunk.lines.len()).then_some((chunk, next))))
         })
+    }
+
+    /// So the error does not depend on how many chunks are parsed at once.
+    async fn after_earlier_errors<T>(&mut self, cut: Result<T>) -> Result<T> {
+        if cut.is_err() {
+            self.deliver_down_to(0).await?;
+        }
+        cut
     }
 
     async fn deliver_down_to(&mut self, parsing: usize) -> Result<()> {
