@@ -58,7 +58,7 @@ class Cluster:
     def measure(self, name: str, with_wait: bool = False) -> Iterator[None]:
         perf = None
         if os.environ.get("PROFILE") == name:
-            perf = subprocess.Popen(["perf", "record", "--quiet", "--freq", "999", "--all-cpus"])
+            perf = subprocess.Popen(["perf", "record", "--quiet", "--freq", "999", "--all-cpus", "-o", "perf.data"])
             time.sleep(1)
         before, start = self.core_seconds(), time.monotonic()
         yield
