@@ -102,6 +102,7 @@ def send(dsns: list[str], start: float, requests: list[Request]) -> list[Request
 
     gc.freeze()  # A collection over all requests would pause the client, and count as the cluster's wait.
     asyncio.run(serve_all())
+    gc.unfreeze()
     return requests
 
 
