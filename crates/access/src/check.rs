@@ -4,7 +4,7 @@ use std::{borrow::Cow, sync::Arc};
 
 use catalog::Snapshot;
 use model::{
-    Result, Right, Table,
+    Result, Right, Table, TableId,
     acl::{Acl, Kind, Privileges},
     role::{Actor, EVERYBODY, RoleId, Roles, denied},
     temporary::is_temporary,
@@ -72,8 +72,7 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
             successor = last.as_ref().and_then(|(it, _)| latest.successor((Some(*origin), it.full_name(), since)));
             let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
-            let dropped = || latest.table_by_origin(*origin).is_none().then(|| latest.dropped_definition(*origin))?;
-            let last = last.map(|it| dropped().unwrap_or(it));
+            let last = last.map(|it| live_or_dropped(latest, *origin).unwrap_or(it));
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
@@ -109,13 +108,18 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
 
 /// The definition of a table that a transaction sees as dropped, with the rights and the policies that it has by now.
 pub fn under_latest_rights(mut dropped: Arc<Table>, latest: &Snapshot) -> Arc<Table> {
-    let now = latest.table_by_origin(dropped.origin).or_else(|| latest.dropped_definition(dropped.origin));
+    let now = live_or_dropped(latest, dropped.origin);
     let own = &mut Arc::make_mut(&mut dropped).properties;
     match now {
         Some(now) => (own.acl, own.row_security) = (now.properties.acl.clone(), now.properties.row_security.clone()),
         None => own.acl = Some(Acl::owned_by(NO_ROLE).into()),
     }
     dropped
+}
+
+/// A dropped table's rights can still change, and it can come back.
+fn live_or_dropped(snapshot: &Snapshot, origin: TableId) -> Option<Arc<Table>> {
+    snapshot.table_by_origin(origin).or_else(|| snapshot.dropped_definition(origin))
 }
 
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
