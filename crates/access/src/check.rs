@@ -1,15 +1,15 @@
 //! Whether a statement may run. Every path to a table's rows or definition comes through here.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use catalog::Snapshot;
 use model::{
-    Result, Right,
+    Result, Right, Table, TableId,
     acl::{Acl, Kind, Privileges},
     role::{Actor, EVERYBODY, RoleId, Roles, denied},
     temporary::is_temporary,
 };
-use sql::rights::{Need, Newer, Secured, Terms};
+use sql::rights::{Extent, Need, Newer, Secured, Terms};
 
 const NO_ROLE: RoleId = RoleId::MAX;
 
@@ -72,6 +72,7 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
             let last = if is_same { None } else { latest.last_seen_table(*origin, since) };
             successor = last.as_ref().and_then(|(it, _)| latest.successor((Some(*origin), it.full_name(), since)));
             let last = last.inspect(|(it, version)| note_place(&old.schema, &it.schema, *version)).map(|it| it.0);
+            let last = last.map(|it| live_or_dropped(latest, *origin).unwrap_or(it));
             (is_same, last.as_ref().map(|it| it.properties.acl()), last)
         }
         Secured::View(name) => {
@@ -105,9 +106,30 @@ pub fn newer(object: &Secured, pinned: &Snapshot, latest: &Snapshot) -> Option<N
     Some(Newer { acl, table, view, moved_to })
 }
 
+/// The definition of a table that a transaction sees as dropped, with the rights and the policies that it has by now.
+pub fn under_latest_rights(mut dropped: Arc<Table>, latest: &Snapshot) -> Arc<Table> {
+    let now = live_or_dropped(latest, dropped.origin);
+    let own = &mut Arc::make_mut(&mut dropped).properties;
+    match now {
+        Some(now) => (own.acl, own.row_security) = (now.properties.acl.clone(), now.properties.row_security.clone()),
+        None => own.acl = Some(Acl::owned_by(NO_ROLE).into()),
+    }
+    dropped
+}
+
+/// A dropped table's rights can still change, and it can come back.
+fn live_or_dropped(snapshot: &Snapshot, origin: TableId) -> Option<Arc<Table>> {
+    snapshot.table_by_origin(origin).or_else(|| snapshot.dropped_definition(origin))
+}
+
 fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
     let owner_of_view = role.map(|id| actor.other(id));
     let (actor, kind, name) = (owner_of_view.as_ref().unwrap_or(actor), need.object.kind_name(), &need.name);
+    let acl = &match need.extent {
+        Extent::Whole => Cow::Borrowed(&**acl),
+        Extent::AnyColumn => acl.of_any_column(),
+        Extent::Column(position) => acl.of_column(position),
+    };
     let (is_met, refusal) = match need.privileges {
         None => (actor.role.right >= Right::Write || actor.owns(acl), "must be owner of"),
         Some(wanted @ Privileges::SET_SEQUENCES) => {
