@@ -21,7 +21,9 @@ def asof_join(rng):
     tables = rng.sample(["big", "small"], 2)
     where = rng.choice(["true", "r.t % 2 = 0", "l.a = 0", "r.t > 20", "r.t IS NULL"])
     # Which of several rows with one time is taken is left open, so only that time is compared.
-    return f"SELECT l.id, r.t FROM {tables[0]} l ASOF {rng.choice(['', 'LEFT'])} JOIN {tables[1]} r ON {on} WHERE {where}"
+    return (
+        f"SELECT l.id, r.t FROM {tables[0]} l ASOF {rng.choice(['', 'LEFT'])} JOIN {tables[1]} r ON {on} WHERE {where}"
+    )
 
 
 def qualify(rng):
@@ -39,7 +41,9 @@ def qualify(rng):
 
 
 def pivot(rng):
-    calls = rng.sample(["sum(t) AS s", "count(t) AS c", "min(t + 1) AS m", "count(DISTINCT t) AS d"], rng.randrange(1, 3))
+    calls = rng.sample(
+        ["sum(t) AS s", "count(t) AS c", "min(t + 1) AS m", "count(DISTINCT t) AS d"], rng.randrange(1, 3)
+    )
     values = ", ".join(rng.sample(["0", "1", "2", "9", "NULL"], rng.randrange(1, 4)))
     columns = rng.choice(["b, t", "a, b, t", "a, b, t, id % 3 AS third"])
     return f"SELECT * FROM (SELECT {columns} FROM big) PIVOT ({', '.join(calls)} FOR b IN ({values}))"

@@ -55,6 +55,7 @@ mod types;
 mod values;
 mod views;
 mod window;
+mod with_needs;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -98,8 +99,9 @@ pub struct QueryBinder<'a> {
     pub draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
-    /// The WITH queries that are visible, outermost first.
-    ctes: Vec<(String, Rows)>,
+    /// The WITH queries that are visible, outermost first, each with its number in `with_needs` unless it is recursive.
+    ctes: Vec<(String, Rows, Option<usize>)>,
+    with_needs: with_needs::WithNeeds,
     /// The position in `ctes` of each one that the text has named so far.
     pub named_ctes: Vec<usize>,
     /// Those of the function whose body is being bound.
@@ -157,6 +159,7 @@ impl<'a> QueryBinder<'a> {
             draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
+            with_needs: Default::default(),
             named_ctes: Vec::new(),
             arguments: None,
             mentions: Vec::new(),

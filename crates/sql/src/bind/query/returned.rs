@@ -34,13 +34,13 @@ impl QueryBinder<'_> {
         let plan = self.builder.share(tree::map(Logical::Input { columns }, copies), shown, false)?;
         let mut rows = Rows { plan, outputs, order: Default::default() };
         rename_outputs(&mut rows, listed)?;
-        self.ctes.push((name.into(), rows));
+        self.ctes.push((name.into(), rows, None));
         Ok(())
     }
 
     /// Whether the latest WITH query would give the same rows if it were computed again.
     pub fn last_cte_is_repeatable(&self) -> bool {
-        self.ctes.last().is_some_and(|(_, rows)| self.builder.gives_same_rows(&rows.plan))
+        self.ctes.last().is_some_and(|(_, rows, _)| self.builder.gives_same_rows(&rows.plan))
     }
 }
 
