@@ -19,9 +19,16 @@ pub struct RawClient(pub TcpStream, Vec<u8>);
 
 impl RawClient {
     pub async fn connect(cluster: &Cluster) -> Self {
+        Self::connect_with(cluster, "").await
+    }
+
+    /// Each name and each value of the `settings` ends with a zero.
+    pub async fn connect_with(cluster: &Cluster, settings: &str) -> Self {
+        let length = (STARTUP.len() + settings.len()) as u32;
+        let startup = [&length.to_be_bytes(), &STARTUP[4..STARTUP.len() - 1], settings.as_bytes(), b"\0"].concat();
         let mut client = Self(TcpStream::connect(cluster.node(1).sql).await.unwrap(), Vec::new());
         let mut scram = ScramSha256::new(cluster.password().as_bytes(), ChannelBinding::unsupported());
-        client.0.write_all(&[STARTUP, &framed(&scram_first(scram.message()))].concat()).await.unwrap();
+        client.0.write_all(&[startup, framed(&scram_first(scram.message()))].concat()).await.unwrap();
         client.reply().await.unwrap();
         scram.update(&client.reply().await.unwrap().1[4..]).unwrap();
         assert!(client.ask(&[&[b"p", scram.message()].concat()]).await.ends_with("Z:I"));

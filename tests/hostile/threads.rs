@@ -239,6 +239,19 @@ async fn a_client_that_sends_much_and_asks_for_no_reply_is_probed_though_its_soc
     assert_eq!(client.ask(&[b"QSELECT 1\0"]).await, "T D:1 C:SELECT 1 Z:I");
 }
 
+/// It takes a ParameterStatus during a COPY for a broken connection.
+#[tokio::test]
+async fn gos_lib_pq_is_probed_with_a_notice() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect_with(&cluster, "datestyle\0ISO, MDY\0").await;
+    client.ask(&[b"QCREATE TABLE t (k int)\0"]).await;
+    client.0.write_all(&framed(b"QCOPY t FROM STDIN\0")).await.unwrap();
+    assert_eq!(client.reply().await.unwrap().0, b'G');
+    client.0.write_all(&framed(b"d1\n").repeat(150)).await.unwrap();
+    assert_eq!(client.reply().await.unwrap().0, b'N');
+    assert_eq!(client.ask(&[b"c"]).await.trim_start_matches("N "), "C:COPY 150 Z:I");
+}
+
 /// Or the message of a client that has left would keep its place in the line, and then be carried out.
 #[tokio::test]
 async fn a_client_whose_long_message_waits_for_room_is_probed() {

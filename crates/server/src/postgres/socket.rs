@@ -43,6 +43,9 @@ type Tcp = Join<Take<Stream>, Stream>;
 /// A ParameterStatus that changes nothing. The protocol allows it at any time.
 const PROBE: &[u8] = b"S\0\0\0\x19server_encoding\0UTF8\0";
 
+/// For clients that take no ParameterStatus during a COPY. Others would print it.
+const NOTICE_PROBE: &[u8] = b"N\0\0\0\x20SDEBUG\0C00000\0Mstill there\0\0";
+
 /// The session reads and writes it, and the listener may put a probe between two messages. Neither waits with the lock.
 #[derive(Clone)]
 pub struct Socket(Arc<Mutex<Shared>>);
@@ -51,6 +54,7 @@ struct Shared {
     layer: Layer,
     /// From the end of a flush to the next write. Nobody is then waiting to write, so a probe takes nobody's wake.
     is_between_messages: bool,
+    probe: &'static [u8],
     /// What the socket has not taken of a probe. It goes before anything else.
     unsent_probe: &'static [u8],
     /// Received since anything was last sent.
@@ -72,6 +76,7 @@ impl Socket {
         Self(Arc::new(Mutex::new(Shared {
             layer,
             is_between_messages: false,
+            probe: PROBE,
             unsent_probe: &[],
             unanswered_messages: 0,
             waits_for_room: false,
@@ -111,6 +116,10 @@ impl Socket {
             Layer::Gone => Poll::Ready(Err(gone())),
         })
         .await
+    }
+
+    pub fn probe_with_notices(&self) {
+        self.0.lock().probe = NOTICE_PROBE;
     }
 
     pub fn count_message(&self) {
@@ -163,7 +172,7 @@ impl Socket {
             return Ok(());
         }
         if shared.unsent_probe.is_empty() {
-            (shared.unsent_probe, shared.unanswered_messages) = (PROBE, 0);
+            (shared.unsent_probe, shared.unanswered_messages) = (shared.probe, 0);
         }
         poll_fn(|context| shared.poll_flush(context)).now_or_never().unwrap_or(Ok(()))
     }

@@ -82,6 +82,10 @@ async fn open_session(
             .with_hint("Connect with sslmode=verify-full."));
     }
     let parameter = |name| startup.parameters.get(name).map(String::as_str);
+    // Only Go's lib/pq sends this. It hangs up at a ParameterStatus during a COPY, and passes over notices in silence.
+    if parameter("datestyle") == Some("ISO, MDY") {
+        wire.socket.probe_with_notices();
+    }
     let is_extension = |name: &String| name.starts_with("_pq_.");
     let extensions: Vec<_> = startup.parameters.keys().filter(|name| is_extension(name)).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
