@@ -53,6 +53,11 @@ const OPEN: &[(&str, &str)] = &[
         "1",
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
+    (
+        "WITH RECURSIVE r (n) AS (SELECT 1::int2 UNION ALL SELECT n * 9::int2 FROM r)
+        SELECT n FROM r WHERE n > (SELECT random()) LIMIT 1",
+        "1",
+    ),
     // It is how asyncpg sends `date.max`.
     ("SELECT 'infinity'::date", "infinity"),
 ];

@@ -83,6 +83,8 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     assert_eq!(ann.rows("SELECT name FROM shardline.tables").await, ["own"]);
     assert_eq!(ann.row("SELECT count(verifier) FROM shardline.roles").await, "0");
     admin.run("ALTER TABLE hr.pay ADD UNIQUE (id, amount); INSERT INTO hr.pay VALUES (3, 20); GRANT UPDATE ON hr.pay TO ann").await;
+    let named_first = "UPDATE hr.pay SET id = (WITH x AS (SELECT amount) SELECT 1) WHERE false RETURNING amount";
+    assert_eq!(ann.state(named_first).await, "42501");
     let doubled = refusal(ann.simple_query("UPDATE hr.pay SET id = 0").await);
     assert_eq!((doubled.code().code(), doubled.detail()), ("23505", None));
     let dsn = format!("postgresql://ann:pw@{}/shardline?options=-c%20role%3Dbob", cluster.node(1).sql);

@@ -155,7 +155,7 @@ impl QueryBinder<'_> {
             let plan =
                 self.builder.share(plan, columns, *materialized == Some(ast::CteAsMaterialized::Materialized))?;
             let outputs = fields.into_iter().map(|field| (field.name, field.column.into())).collect();
-            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }, Some(number)));
+            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }, number));
         }
         Ok(())
     }

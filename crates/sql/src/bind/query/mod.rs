@@ -92,7 +92,7 @@ pub struct QueryBinder<'a> {
     pub draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
-    /// The WITH queries that are visible, outermost first, each with its number in `with_needs` unless it is recursive.
+    /// The WITH queries that are visible, outermost first, each with its number in `with_needs`, if it has one.
     ctes: Vec<(String, Rows, Option<usize>)>,
     with_needs: with_needs::WithNeeds,
     /// The columns and aggregates that the text has named so far, in its order and as often as it does.

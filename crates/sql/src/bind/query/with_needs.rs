@@ -22,7 +22,11 @@ struct HeldBack {
 
 impl QueryBinder<'_> {
     /// Binds a WITH query, and gives the number that `read_with_query` takes.
-    pub fn holding_needs_back<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, usize)> {
+    pub fn holding_needs_back<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Option<usize>)> {
+        // It could name a column of an enclosing query, whose need arises only at the first mention.
+        if !self.blocks.is_empty() {
+            return Ok((bind(self)?, None));
+        }
         let (number, earlier) = (self.with_needs.held_back.len(), self.resolver.needs.borrow().len());
         self.with_needs.held_back.push(HeldBack::default());
         self.with_needs.open.push(number);
@@ -34,7 +38,7 @@ impl QueryBinder<'_> {
         let bound = bound?;
         self.with_needs.held_back[number].needs =
             self.resolver.needs.borrow_mut().extract_if(earlier.., is_to_read).collect();
-        Ok((bound, number))
+        Ok((bound, Some(number)))
     }
 
     pub fn read_with_query(&mut self, number: usize) {
