@@ -102,6 +102,7 @@ impl Object {
                 _ => ("table", table.full_name()),
             },
             Self::View(name) if snapshot.table(name).is_some() => ("materialized view", name.clone()),
+            Self::View(name) if snapshot.view(name).is_some_and(|it| it.is_function()) => ("function", name.clone()),
             Self::View(name) => ("view", name.clone()),
         };
         [text(kind), text(&name.schema), text(&name.name)]
@@ -113,7 +114,8 @@ fn sources_first(snapshot: &Snapshot) -> Vec<FullName> {
         interrupt::poll();
         (view.name.clone(), view.reference(), view.references())
     };
-    let (mut ordered, mut waiting): (Vec<_>, Vec<_>) = (Vec::new(), snapshot.views().map(with_views_read).collect());
+    let permanent = snapshot.views().filter(|view| !is_temporary(&view.name.schema));
+    let (mut ordered, mut waiting): (Vec<_>, Vec<_>) = (Vec::new(), permanent.map(with_views_read).collect());
     while !waiting.is_empty() {
         let unmade: BTreeSet<_> = waiting.iter().map(|(_, own, _)| own.clone()).collect();
         let before = ordered.len();
