@@ -408,3 +408,8 @@ None of 80,000 queries differed from PostgreSQL. They were 2,500 from each seed:
 | `sampling` | 10,212 |  |  |
 | `shared_filters` | 3,417 |  |  |
 | `thresholds` | 3,444 |  |  |
+
+## One run that the manual gives only in part
+
+`bench --nodes 16 --memory 128MiB --gb 2.76` on cfbf0406 moved 0.34 MB a join, with all 22 right. It also took 2.2 times DuckDB's CPU and 4.7 times its wait.
+The machine had 200 runnable threads, and the queries began straight after the load, probably beside its compaction. So the manual gives only the bytes and the memory.

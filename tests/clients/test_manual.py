@@ -19,14 +19,14 @@ EXAMPLES = {
     "README.md": [2],
     "docs/getting-started.md": [3, 4, 6],
     "docs/clients.md": [0, 1],
-    "docs/sql.md": [0],
+    "docs/sql.md": [0, 1, 2, 3],
     "docs/tables.md": [0, 1, 2],
     "docs/transactions.md": [0, 1],
     "docs/files.md": [0],
     "docs/performance.md": [0, 1, 2, 3],
     "docs/monitoring.md": [0, 1, 2],
     "docs/resources.md": [0],
-    "docs/security.md": [0],
+    "docs/security.md": [0, 1],
     "docs/failures.md": [0],
 }
 
