@@ -1,6 +1,6 @@
 # A short statement that runs long moves to the heavy threads
 
-**Problem.** Beside all of the night's statements, analysts' slowest 1% waited 2.2 and 7.4 times as long ([3080](3080-long-work-yields-to-queries.md)). A wide `MERGE` passed for short, and then ran for half a second at ten times the priority of their heavy queries.
+**Problem.** Beside all of the night's statements, analysts' slowest 1% waited 2.2 and 7.4 times as long ([3080](3080-long-work-yields.md)). A wide `MERGE` passed for short, and then ran for half a second at ten times the priority of their heavy queries.
 
 | Option | Verdict |
 |---|---|
