@@ -30,6 +30,7 @@ mod moments;
 pub mod oids;
 mod places;
 mod run;
+mod sketches;
 mod spelling;
 #[cfg(test)]
 mod tests;
@@ -40,7 +41,8 @@ mod zone;
 
 pub use access_paths::{AccessPath, Link, access_paths};
 pub use builtins::{
-    Constraint, checked, function_signatures, key_bucket, key_range, plain_functions, quote_ident, random, signatures,
+    Constraint, checked, function_signatures, is_since_version_9, key_bucket, key_range, plain_functions, quote_ident,
+    random, signatures,
 };
 pub use comoments::CoMoments;
 pub use decimal::Decimal;
@@ -61,12 +63,13 @@ pub use run::{
     Compiled, CompiledList, UNFIT_DECIMAL, as_numeric, as_scaled, canonical, compare_in_any_form, evaluate_constant,
     from_text, take, to_text,
 };
+pub use sketches::{DistinctSketch, QuantileSketch, Sketch};
 pub use typing::{
     Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,
-    common_type_of, compare_with_elements, elements_of, in_list, interpolate, is_paired_statistic, is_set_function,
-    json_object_of_row, json_record_field, least_coercion, number_literal, pair, paired_statistic, require_order,
-    retyped, set_call, several_dimensions, slice, sortable_letter, sorted_letter, spread, subscript, sum_type,
-    summand_type,
+    common_type_of, compare_with_elements, count_from_sketch, elements_of, in_list, interpolate, is_paired_statistic,
+    is_set_function, json_object_of_row, json_record_field, keyed_value, least_coercion, midpoint, number_literal,
+    pair, paired_statistic, quantile_from_sketch, require_order, retyped, set_call, several_dimensions, slice,
+    sortable_letter, sorted_letter, spread, subscript, sum_type, summand_type, try_cast, value_hash, value_of_keyed,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};

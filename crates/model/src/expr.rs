@@ -290,6 +290,11 @@ pub enum Aggregate {
     BitAnd,
     BitOr,
     BitXor,
+    /// Of hashes, or given its own results: an `expression::DistinctSketch` in a bytea. These two came with
+    /// `ClusterVersion::V9`, and no window uses them.
+    DistinctSketch,
+    /// Of doubles, or given its own results: an `expression::QuantileSketch` in a bytea.
+    QuantileSketch,
 }
 
 impl Aggregate {
@@ -299,7 +304,7 @@ impl Aggregate {
             Self::Count | Self::SumCounts => Some(Self::SumCounts),
             Self::Moments | Self::MergeMoments => Some(Self::MergeMoments),
             Self::Sum | Self::PowerSums | Self::LongPowerSums | Self::CoMoments | Self::Min | Self::Max => Some(self),
-            Self::BitAnd | Self::BitOr | Self::BitXor => Some(self),
+            Self::BitAnd | Self::BitOr | Self::BitXor | Self::DistinctSketch | Self::QuantileSketch => Some(self),
             Self::StringAgg => None,
         }
     }

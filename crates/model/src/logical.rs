@@ -212,6 +212,34 @@ pub enum WindowFunction {
     /// The argument in this row of the frame, counted from one.
     NthValue(u64),
     LastValue,
+    /// An aggregate over what is left of the frame. This and those below came with `ClusterVersion::V9`.
+    Excluding(Aggregate, Exclusion),
+    /// The first argument in one of the rows that count. Where there is no such row: the second argument, or else NULL.
+    Picking {
+        pick: Pick,
+        exclusion: Exclusion,
+        ignores_nulls: bool,
+    },
+    /// The different values in the frame. The arguments are the row numbers of the previous and of the next row with the
+    /// same value, or zero where there is none. Both are NULL in a row without a value.
+    CountDistinct,
+}
+
+/// The rows that EXCLUDE takes out of a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Exclusion {
+    NoOthers,
+    CurrentRow,
+    Group,
+    Ties,
+}
+
+/// As `WindowFunction::Shift`, `NthValue` and `LastValue`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Pick {
+    Shift(i64),
+    Nth(u64),
+    Last,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

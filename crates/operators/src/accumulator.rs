@@ -3,7 +3,7 @@
 use std::{cmp::Ordering, sync::Arc};
 
 use arrow::{array::*, datatypes::*};
-use expression::{CoMoments, LongPowerSums, Moments, PowerSums};
+use expression::{CoMoments, DistinctSketch, LongPowerSums, Moments, PowerSums, QuantileSketch};
 use model::{
     Aggregate, Error, Float, Physical, Result, SqlState, Type, Value,
     form::{Form, flatten},
@@ -16,6 +16,7 @@ use crate::{
     concatenation::Concatenation,
     few_groups::FewGroups,
     long_numerics::{LongExtreme, LongSum},
+    sketches::Sketched,
 };
 
 /// The default value stands for no rows. Merging never fails: an overflow is remembered, and raised by `finish`.
@@ -111,6 +112,8 @@ pub fn choose<W: WithAccumulator>(function: Aggregate, ty: Type, maker: W) -> W:
         (Aggregate::BitAnd, _) => maker.with::<Bitwise<'&'>>(),
         (Aggregate::BitOr, _) => maker.with::<Bitwise<'|'>>(),
         (Aggregate::BitXor, _) => maker.with::<Bitwise<'^'>>(),
+        (Aggregate::DistinctSketch, _) => maker.with::<Sketched<DistinctSketch>>(),
+        (Aggregate::QuantileSketch, _) => maker.with::<Sketched<QuantileSketch>>(),
         (Aggregate::StringAgg, _) => maker.with::<Concatenation>(),
     }
 }

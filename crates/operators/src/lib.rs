@@ -21,6 +21,7 @@ mod join;
 mod limits;
 mod long_numerics;
 mod partitions;
+mod sketches;
 mod sort;
 mod streaming;
 #[cfg(test)]

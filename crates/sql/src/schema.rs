@@ -92,6 +92,11 @@ pub trait Schema {
         false
     }
 
+    /// False while a node's build lacks the functions and aggregates that came with `ClusterVersion::V9`.
+    fn has_functions_of_version_9(&self) -> bool {
+        true
+    }
+
     fn schema_comment(&self, _name: &str) -> Option<String> {
         None
     }

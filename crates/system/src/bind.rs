@@ -213,6 +213,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }
 
+    fn has_functions_of_version_9(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V9
+    }
+
     fn has_bitwise_aggregates(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }

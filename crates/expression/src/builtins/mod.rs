@@ -22,14 +22,17 @@ mod matcher;
 mod math;
 mod numerics;
 mod pattern;
+mod periods;
 mod picture;
 mod polymorphic;
 mod reach;
 mod read_time;
 mod regex;
 mod sets;
+mod summaries;
 mod text;
 mod time;
+mod try_cast;
 
 use std::{collections::HashMap, sync::LazyLock};
 
@@ -61,7 +64,7 @@ pub const EXACT_SPREAD: &str = "spread_from_power_sums";
 pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 
 /// The lists from `FIRST_SPECIAL` on hold the functions that typing chooses itself, and that `special` finds.
-const LISTS: [&[Builtin]; 16] = [
+const LISTS: [&[Builtin]; 19] = [
     text::ALL,
     case::ALL,
     pattern::ALL,
@@ -73,13 +76,19 @@ const LISTS: [&[Builtin]; 16] = [
     picture::ALL,
     json::ALL,
     sets::SPLITTING,
+    periods::ALL,
     polymorphic::ALL,
     arrays::ALL,
     json_builders::ALL,
     sets::SPECIAL,
     catalog::ALL,
+    summaries::ALL,
+    try_cast::ALL,
 ];
-const FIRST_SPECIAL: usize = 11;
+const FIRST_SPECIAL: usize = 12;
+
+/// The lists that SQL can call, and that builds below `ClusterVersion::V9` lack.
+const SINCE_VERSION_9: &[&[Builtin]] = &[periods::ALL];
 
 pub struct Builtin {
     /// Its name, and any other names, with spaces between them.
@@ -169,6 +178,13 @@ static UNKNOWN: Builtin = Builtin::new("unknown", &[], |_| {
 
 pub fn get(id: FunctionId) -> &'static Builtin {
     BY_ID.get(&id).copied().unwrap_or(&UNKNOWN)
+}
+
+/// Whether this call, leaving its arguments aside, is of a function that needs `ClusterVersion::V9`.
+pub fn is_since_version_9(call: &Expr) -> bool {
+    static IDS: LazyLock<Vec<FunctionId>> =
+        LazyLock::new(|| SINCE_VERSION_9.iter().copied().flatten().map(Builtin::id).collect());
+    matches!(call, Expr::Call { function: Function::Builtin(id), .. } if IDS.contains(id))
 }
 
 /// Of every function that a plan can name.

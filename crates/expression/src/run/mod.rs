@@ -39,7 +39,7 @@ use model::{
 };
 pub use scaled::of as as_scaled;
 pub use seconds::round_seconds;
-pub use tried::unless_lenient;
+pub use tried::{null_where_it_fails, unless_lenient};
 
 use crate::{builtins, facts, is_beyond_limit, values_bytes, within_limit};
 

@@ -6,10 +6,10 @@ use std::{
 };
 
 use arrow::{
-    array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder},
+    array::{Array, ArrayRef, BooleanArray, BooleanBufferBuilder, new_null_array},
     buffer::{BooleanBuffer, NullBuffer},
 };
-use model::{Error, OnError, Result, SqlState};
+use model::{Column, Error, Expr, OnError, Result, SqlState};
 
 use super::{CompiledNode, Rows, conditional};
 use crate::is_beyond_limit;
@@ -74,6 +74,31 @@ fn holds_or_fails(condition: &CompiledNode, rows: &Rows) -> Result<BooleanBuffer
     })
 }
 
+/// A cast of `column`, for each of `values`. The rows are taken in runs as in `holds_or_fails`.
+pub fn null_where_it_fails(cast: &Expr, column: Column, values: &ArrayRef) -> Result<ArrayRef> {
+    let (node, failed, held_bytes) = (CompiledNode::new(cast, &[column])?, RefCell::default(), Cell::new(0));
+    // The leniency of a caller, or its own, would blank single elements of an array.
+    let (outer, failed) = (LENIENCY.replace(Leniency::Off), (!cast.ty().is_array()).then_some(&failed));
+    let (mut parts, mut done, mut run) = (Vec::new(), 0, values.len());
+    while done < values.len() {
+        let count = run.min(values.len() - done);
+        held_bytes.set(0);
+        let rows = Rows { columns: &[values.slice(done, count)], picks: None, count, held_bytes: &held_bytes, failed };
+        parts.push(match node.evaluate(&rows) {
+            Ok(part) => super::spread(part, count)?,
+            Err(error) if !is_of_a_row(&error) || is_beyond_limit(&error) => return Err(error),
+            Err(_) if count == 1 => new_null_array(&cast.ty().arrow(), 1),
+            Err(_) => {
+                run = count.div_ceil(4);
+                continue;
+            }
+        });
+        (done, run) = (done + count, 2 * count);
+    }
+    LENIENCY.set(outer);
+    Ok(arrow::compute::concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
+}
+
 /// Runs the kernel of a strict function. Within `OnError::Keep` it may give NULL for a row that fails, which is then noted.
 pub fn noting_failures(rows: &Rows, args: &[ArrayRef], kernel: impl FnOnce() -> Result<ArrayRef>) -> Result<ArrayRef> {
     struct Restore;
@@ -118,7 +143,7 @@ fn is_of_a_row(error: &Error) -> bool {
 #[cfg(test)]
 mod tests {
     use arrow::array::{RecordBatch, StringArray};
-    use model::{Column, ColumnId, Comparison, Expr, Function, Type, Value};
+    use model::{ColumnId, Comparison, Function, Type, Value};
 
     use super::*;
     use crate::Compiled;

@@ -2,7 +2,7 @@
 
 use model::{Expr, Result, Type, Value};
 
-use super::{call, case, numeric, undefined};
+use super::{Coercion, call, case, cast, integer, numeric, require_order, sortable_letter, undefined};
 use crate::{
     Environment, builtins,
     comoments::STATISTICS,
@@ -90,4 +90,55 @@ pub fn interpolate([from, to]: [Expr; 2], position: Expr) -> Result<Expr> {
         _ => apply("+", apply("*", apply("-", to, from.clone())?, share)?, from.clone())?,
     };
     case(vec![(apply("=", position, floor)?, from)], Some(between), environment)
+}
+
+/// The argument of `max_by`: bytes that sort by `key`, and then by `value`. It is NULL if either is.
+pub fn keyed_value(key: Expr, value: Expr) -> Result<Expr> {
+    require_order(key.ty())?;
+    Ok(builtins::special("keyed_value", vec![sortable_letter(key)?, value], Type::Bytea))
+}
+
+pub fn value_of_keyed(keyed: Expr, ty: Type) -> Expr {
+    builtins::special("value_of_keyed", vec![keyed], ty)
+}
+
+/// The argument of `Aggregate::DistinctSketch`.
+pub fn value_hash(value: Expr) -> Expr {
+    builtins::special("value_hash", vec![value], Type::BigInt)
+}
+
+pub fn count_from_sketch(sketch: Expr) -> Expr {
+    builtins::special("count_from_sketch", vec![sketch], Type::BigInt)
+}
+
+/// Finishes `approx_quantile` of numbers of the type `ty`.
+pub fn quantile_from_sketch(sketch: Expr, fraction: Expr, ty: Type) -> Result<Expr> {
+    let environment = &Environment::default();
+    let double = builtins::special("quantile_from_sketch", vec![sketch, fraction], Type::Double);
+    match ty {
+        Type::BigInt => Ok(builtins::special("nearest_bigint", vec![double], ty)),
+        // A double may round to one more digit than the type has.
+        Type::Numeric(numeric) => {
+            let long = cast(double, Type::LongNumeric, Coercion::Explicit, environment)?;
+            call("round", vec![long, integer(numeric.scale.into())], environment)
+        }
+        _ => cast(double, ty, Coercion::Explicit, environment),
+    }
+}
+
+/// Finishes `median` of numerics, dates or timestamps. A numeric with a declared scale is cut to that.
+pub fn midpoint(low: Expr, high: Expr) -> Result<Expr> {
+    let (environment, ty) = (&Environment::default(), low.ty().unrounded());
+    let to = |expr, ty| cast(expr, ty, Coercion::Explicit, environment);
+    if !ty.is_numeric() {
+        let ty = if ty == Type::Date { Type::Timestamp } else { ty };
+        return Ok(builtins::special("time_midpoint", vec![to(low, ty)?, to(high, ty)?], ty));
+    }
+    let (low, high) = (to(low, Type::LongNumeric)?, to(high, Type::LongNumeric)?);
+    let sum = call("+", vec![low.clone(), high.clone()], environment)?;
+    let middle = call("*", vec![sum, super::number_literal("0.5")?], environment)?;
+    match ty {
+        Type::Numeric(numeric) => to(call("trunc", vec![middle, integer(numeric.scale.into())], environment)?, ty),
+        _ => case(vec![(call("=", vec![low.clone(), high], environment)?, low)], Some(middle), environment),
+    }
 }

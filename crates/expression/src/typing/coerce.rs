@@ -1,6 +1,6 @@
 //! Which casts exist, and which type several values meet in.
 
-use model::{Error, Expr, Function, Result, SqlState, Type, Value};
+use model::{Column, ColumnId, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use super::{call, is_number, is_text, is_zoned, numeric, text};
 use crate::{Environment, builtins, parse_text};
@@ -77,6 +77,16 @@ pub fn cast(expr: Expr, to: Type, coercion: Coercion, environment: &Environment)
         (expr, _) => Expr::call(Function::Cast, [expr], to),
     };
     Ok(crate::fold::fold_call(converted))
+}
+
+/// An explicit cast that gives NULL where it would fail. It must need no catalog.
+pub fn try_cast(expr: Expr, to: Type, environment: &Environment) -> Result<Expr> {
+    let from = expr.ty();
+    let of_any_value = cast(Column { id: ColumnId(0), ty: from }.into(), to, Coercion::Explicit, environment)?;
+    if !crate::can_fail(&of_any_value) {
+        return cast(expr, to, Coercion::Explicit, environment);
+    }
+    Ok(builtins::special("try_cast", vec![expr, super::zone_for([from, to], environment)], to))
 }
 
 pub fn implicit(expr: Expr, to: Type, environment: &Environment) -> Result<Expr> {

@@ -14,11 +14,12 @@ mod padded;
 mod sets;
 
 pub use aggregate::{
-    Spread, average, interpolate, is_paired_statistic, pair, paired_statistic, spread, sum_type, summand_type,
+    Spread, average, count_from_sketch, interpolate, is_paired_statistic, keyed_value, midpoint, pair,
+    paired_statistic, quantile_from_sketch, spread, sum_type, summand_type, value_hash, value_of_keyed,
 };
 pub use arrays::{array_of, compare_with_elements, elements_of, several_dimensions, slice, subscript};
 pub use catalog::catalog_call;
-pub use coerce::{Coercion, cast, common_type, common_type_of, least_coercion};
+pub use coerce::{Coercion, cast, common_type, common_type_of, least_coercion, try_cast};
 use coerce::{implicit, unify};
 pub use compare::{in_list, require_order};
 pub use conditional::{case, coalesce};

@@ -8,12 +8,15 @@ use arrow::{
 };
 use model::{
     Aggregate, Column, Error, Result, SqlState, Type,
-    logical::{Bound, Frame, Window, WindowCall, WindowFunction},
+    logical::{Bound, Exclusion, Frame, Window, WindowCall, WindowFunction},
 };
 
 use super::{
+    distinct::DistinctCount,
     frame::{Edge, Place},
-    sliding::{self, Sliding},
+    picking::Picker,
+    pieces::{InPieces, pieces},
+    sliding::{self, Sliding, Strings},
     tape::{Cursor, Tape},
 };
 use crate::batch::positions;
@@ -29,8 +32,18 @@ pub struct Call<'a> {
     end: Edge<'a>,
     /// On the first argument.
     values: Cursor<'a>,
-    sliding: Option<Box<dyn Sliding + 'a>>,
+    state: State<'a>,
     pub most_result_bytes: usize,
+}
+
+/// What a function keeps from one frame to the next.
+enum State<'a> {
+    None,
+    Sliding(Box<dyn Sliding + 'a>),
+    Strings(Strings<'a>),
+    InPieces(InPieces<'a>),
+    Picker(Picker<'a>),
+    DistinctCount(DistinctCount<'a>),
 }
 
 impl<'a> Call<'a> {
@@ -39,31 +52,37 @@ impl<'a> Call<'a> {
         // `count(*)` counts the rows of a column that is never NULL.
         let first_arg = args.first().copied().unwrap_or(tape.group_column());
         let mut most_result_bytes = args.iter().map(|&at| tape.most_bytes[at]).sum::<usize>().max(FIXED_RESULT_BYTES);
-        let sliding = match call.function {
-            WindowFunction::Aggregate(Aggregate::StringAgg) => {
+        let start_moves = call.frame.start != Bound::Unbounded;
+        let state = match call.function {
+            WindowFunction::Aggregate(Aggregate::StringAgg) | WindowFunction::Excluding(Aggregate::StringAgg, _) => {
                 let frame_rows = match call.frame {
                     Frame { start: Bound::Rows(start), end: Bound::Rows(end) } => start.abs_diff(end).saturating_add(1),
                     _ => u64::MAX,
                 };
                 most_result_bytes =
                     most_result_bytes.saturating_mul(frame_rows.min(tape.longest_partition_rows) as usize);
-                Some(sliding::strings(tape, args[0], args[1], ty))
+                State::Strings(sliding::strings(tape, args[0], args[1], ty))
             }
             WindowFunction::Aggregate(function) => {
-                Some(sliding::aggregate(tape, function, first_arg, ty, call.frame.start != Bound::Unbounded))
+                State::Sliding(sliding::aggregate(tape, function, first_arg, ty, start_moves))
             }
+            WindowFunction::Excluding(function, _) => {
+                State::InPieces(InPieces::new(tape, function, first_arg, ty, start_moves))
+            }
+            WindowFunction::Picking { ignores_nulls, .. } => State::Picker(Picker::new(tape, first_arg, ignores_nulls)),
+            WindowFunction::CountDistinct => State::DistinctCount(DistinctCount::new(tape, args[0], args[1])),
             WindowFunction::Ntile(0) => {
                 return Err(Error::new(
                     SqlState::INVALID_PARAMETER_VALUE,
                     "argument of ntile must be greater than zero",
                 ));
             }
-            _ => None,
+            _ => State::None,
         };
         let start = Edge::new(call.frame.start, false, window, columns, tape)?;
         let end = Edge::new(call.frame.end, true, window, columns, tape)?;
         let values = Cursor::new(tape, first_arg);
-        Ok(Self { function: call.function, ty, args, start, end, values, sliding, most_result_bytes })
+        Ok(Self { function: call.function, ty, args, start, end, values, state, most_result_bytes })
     }
 
     /// `rows` must follow those of the last call.
@@ -89,10 +108,7 @@ impl<'a> Call<'a> {
                 let shifted =
                     |place: &Place| place.row.checked_add_signed(distance).filter(|row| place.partition.contains(row));
                 let sources: Vec<_> = places.iter().map(shifted).collect();
-                let values = self.values.gather(&sources).await?;
-                let Some(&fallback) = self.args.get(1) else { return Ok(values) };
-                let found = BooleanArray::from(sources.iter().map(Option::is_some).collect::<Vec<_>>());
-                Ok(zip(&found, &values, rows.column(fallback))?)
+                self.values_or_fallback(&sources, rows).await
             }
             WindowFunction::NthValue(nth) => {
                 let nth =
@@ -105,11 +121,36 @@ impl<'a> Call<'a> {
                     self.frames(rows, places).await?.into_iter().map(|mut frame| frame.next_back()).collect();
                 self.values.gather(&sources).await
             }
-            WindowFunction::Aggregate(_) => {
-                let frames = self.frames(rows, places).await?;
-                self.sliding.as_mut().expect("every aggregate has one").over(&frames).await
+            WindowFunction::Aggregate(_) | WindowFunction::CountDistinct => {
+                self.with_state(Exclusion::NoOthers, rows, places).await
+            }
+            WindowFunction::Excluding(_, exclusion) | WindowFunction::Picking { exclusion, .. } => {
+                self.with_state(exclusion, rows, places).await
             }
         }
+    }
+
+    async fn with_state(&mut self, exclusion: Exclusion, rows: &RecordBatch, places: &[Place]) -> Result<ArrayRef> {
+        let frames = self.frames(rows, places).await?;
+        let pieces = || Vec::from_iter(frames.iter().zip(places).map(|(frame, place)| pieces(frame, place, exclusion)));
+        match (&mut self.state, self.function) {
+            (State::Sliding(sliding), _) => sliding.over(&frames).await,
+            (State::Strings(strings), _) => strings.over(&pieces()).await,
+            (State::InPieces(aggregate), _) => aggregate.over(&pieces()).await,
+            (State::DistinctCount(count), _) => count.over(&frames, places).await,
+            (State::Picker(picker), WindowFunction::Picking { pick, .. }) => {
+                let sources = picker.find(pick, pieces(), places).await?;
+                self.values_or_fallback(&sources, rows).await
+            }
+            _ => Err(Error::internal("a window function lacks its state")),
+        }
+    }
+
+    async fn values_or_fallback(&mut self, sources: &[Option<u64>], rows: &RecordBatch) -> Result<ArrayRef> {
+        let values = self.values.gather(sources).await?;
+        let Some(&fallback) = self.args.get(1) else { return Ok(values) };
+        let found = BooleanArray::from(sources.iter().map(Option::is_some).collect::<Vec<_>>());
+        Ok(zip(&found, &values, rows.column(fallback))?)
     }
 
     async fn frames(&mut self, rows: &RecordBatch, places: &[Place]) -> Result<Vec<Range<u64>>> {

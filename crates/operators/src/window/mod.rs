@@ -5,9 +5,12 @@
 //! So no partition has to fit into memory, and no row is visited more than a few times, except by a short sum of floats.
 
 mod call;
+mod distinct;
 mod frame;
 mod numbered;
 mod numbering;
+mod picking;
+mod pieces;
 pub mod shares;
 mod side_by_side;
 mod sliding;
@@ -63,7 +66,12 @@ fn by_sorting(
         on_one_tape(own_columns.clone(), own_window.clone(), projection.clone(), input, limits.clone())
     };
     // The text of one frame may need all the memory that there is.
-    let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
+    let joins_texts = window.calls.iter().any(|call| {
+        matches!(
+            call.function,
+            WindowFunction::Aggregate(Aggregate::StringAgg) | WindowFunction::Excluding(Aggregate::StringAgg, _)
+        )
+    });
     if window.partition.is_empty() || joins_texts {
         return Ok(vec![compute(input, limits)?]);
     }

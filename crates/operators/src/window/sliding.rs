@@ -12,6 +12,7 @@ use memory::Reservation;
 use model::{Aggregate, Error, Result, SqlState, Type};
 
 use super::{
+    pieces::Pieces,
     side_by_side,
     tape::{Cursor, Tape},
 };
@@ -283,14 +284,14 @@ impl<'a, A: Accumulator> Singles<'a, A> {
     }
 }
 
-pub fn strings(tape: &Tape, text: usize, separator: usize, ty: Type) -> Box<dyn Sliding + '_> {
+pub fn strings(tape: &Tape, text: usize, separator: usize, ty: Type) -> Strings<'_> {
     let (texts, separators) = (Cursor::new(tape, text), Cursor::new(tape, separator));
     let reservation = tape.account().reservation();
-    Box::new(Strings { ty, texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation })
+    Strings { ty, texts, separators, entries: VecDeque::new(), entries_bytes: 0, end: 0, reservation }
 }
 
 /// `string_agg` keeps its frame, which is no larger than one result.
-struct Strings<'a> {
+pub struct Strings<'a> {
     ty: Type,
     texts: Cursor<'a>,
     separators: Cursor<'a>,
@@ -326,26 +327,23 @@ impl Strings<'_> {
         }
         Ok(())
     }
-}
 
-impl Sliding for Strings<'_> {
-    fn over<'s>(&'s mut self, frames: &'s [Range<u64>]) -> BoxFuture<'s, Result<ArrayRef>> {
-        let work = async move {
-            let mut results = BinaryBuilder::new();
-            for frame in frames {
-                memory::check()?;
-                while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < frame.start) {
-                    self.entries_bytes -= Self::ENTRY_BYTES + separator.len() + text.len();
-                }
-                for row in self.end.max(frame.start)..frame.end {
-                    self.enter(row).await?;
-                }
-                self.end = frame.end;
-                let parts = self.entries.iter().flat_map(|(_, separator, text)| [separator.as_slice(), text]);
-                results.append_option((!self.entries.is_empty()).then(|| parts.skip(1).collect::<Vec<_>>().concat()));
+    /// The text of each frame's pieces.
+    pub async fn over(&mut self, frames: &[Pieces]) -> Result<ArrayRef> {
+        let mut results = BinaryBuilder::new();
+        for pieces @ [first, _, last] in frames {
+            memory::check()?;
+            while let Some((_, separator, text)) = self.entries.pop_front_if(|(row, ..)| *row < first.start) {
+                self.entries_bytes -= Self::ENTRY_BYTES + separator.len() + text.len();
             }
-            Ok(arrow::compute::cast(&results.finish(), &self.ty.arrow())?)
-        };
-        work.boxed()
+            for row in self.end.max(first.start)..last.end {
+                self.enter(row).await?;
+            }
+            self.end = last.end;
+            let entries = self.entries.iter().filter(|(row, ..)| pieces.iter().any(|piece| piece.contains(row)));
+            let parts = Vec::from_iter(entries.flat_map(|(_, separator, text)| [separator.as_slice(), text]));
+            results.append_option(parts.get(1..).map(<[_]>::concat));
+        }
+        Ok(arrow::compute::cast(&results.finish(), &self.ty.arrow())?)
     }
 }

@@ -5,6 +5,7 @@
 
 mod as_of;
 mod distinct;
+mod distinct_windows;
 mod domain;
 mod grouping;
 mod letters;

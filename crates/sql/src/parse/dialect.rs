@@ -246,7 +246,8 @@ impl Dialect for Postgres {
         supports_nested_comments,
         supports_notnull_operator,
         supports_string_escape_constant,
-        supports_unicode_string_literal
+        supports_unicode_string_literal,
+        supports_window_function_null_treatment_arg
     );
 }
 

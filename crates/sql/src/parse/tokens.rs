@@ -76,8 +76,13 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         } else if is("exclude") && ends_frame && before(&["no"]) {
             raw.nth(1);
             continue;
-        } else if is("exclude") && ends_frame {
-            return Err(Error::unsupported("EXCLUDE in a window frame"));
+        } else if is("exclude")
+            && ends_frame
+            && let Some(&bracket) = brackets.open.last()
+            && let Some(words) = super::exclusion::mark(&mut tokens, bracket, raw.as_slice())
+        {
+            raw.nth(words - 1);
+            continue;
         } else if is("select")
             && !last.is_some_and(|last| *last == Token::Period || is_any(last, &["as", "for"]))
             && raw.as_slice().first().is_none_or(|next| follows_from(&next.token))
@@ -113,6 +118,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
             return Err(Error::unsupported("GROUP BY DISTINCT"));
         } else if let Token::Word(word) = &mut token.token
             && ORDINARY_WORDS.contains(&word.keyword)
+            && !(word.keyword == Keyword::TRY_CAST && is_at_cast(raw.as_slice()))
         {
             word.keyword = Keyword::NoKeyword;
         }
@@ -120,6 +126,19 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     }
     super::depth::check_tokens(&tokens)?;
     Ok(tokens)
+}
+
+/// Whether `(.. AS ..)` follows. A table that is called `try_cast` may be followed by a list of columns.
+fn is_at_cast(after: &[TokenWithSpan]) -> bool {
+    let mut depth = 0;
+    let inside = after.iter().map_while(|it| {
+        depth += i32::from(it.token == Token::LParen) - i32::from(it.token == Token::RParen);
+        (depth > 0).then_some((depth, &it.token))
+    });
+    inside.into_iter().any(|(depth, token)| {
+        model::interrupt::poll();
+        depth == 1 && is_any(token, &["as"])
+    })
 }
 
 /// Either word may also be an alias.

@@ -11,6 +11,7 @@ use super::{
     function::{Call, no_such_function},
     refuse,
     scope::{Block, Clause},
+    summaries::is_summary,
 };
 use crate::lower::{Candidates, tree};
 
@@ -20,6 +21,7 @@ pub const NAMES: &[&str] = &[
     "avg", "bool_and", "bool_or", "corr", "count", "covar_pop", "covar_samp", "every", "max", "min", "regr_avgx",
     "regr_avgy", "regr_count", "regr_intercept", "regr_r2", "regr_slope", "regr_sxx", "regr_sxy", "regr_syy", "stddev",
     "stddev_pop", "stddev_samp", "string_agg", "sum", "var_pop", "var_samp", "variance",
+    "any_value", "approx_count_distinct", "approx_quantile", "arg_max", "arg_min", "max_by", "median", "min_by",
 ];
 
 const BITWISE: [(Aggregate, &str); 3] =
@@ -55,15 +57,18 @@ pub struct Recipe {
     pub args: Vec<Expr>,
     /// Each takes `args`. With its name and its type.
     pub parts: Vec<(Aggregate, &'static str, Type)>,
-    finish: Finish,
+    pub finish: Finish,
 }
 
-enum Finish {
+pub enum Finish {
     AsItIs,
     Average,
     Spread(Spread, Type),
     Paired(String),
     Gathered(Gathering, Box<expression::Environment>),
+    ValueOfKeyed(Type),
+    DistinctCount,
+    Quantiles { fractions: Vec<Expr>, is_array: bool, ty: Type },
 }
 
 impl Recipe {
@@ -75,6 +80,20 @@ impl Recipe {
             Finish::Average => expression::average(parts[0].into(), parts[1].into()),
             Finish::Paired(ref name) => expression::paired_statistic(name, parts[0].into()),
             Finish::Spread(kind, input) => expression::spread(kind, parts[0].into(), input),
+            Finish::ValueOfKeyed(ty) => Ok(expression::value_of_keyed(parts[0].into(), ty)),
+            Finish::DistinctCount => Ok(expression::count_from_sketch(parts[0].into())),
+            Finish::Quantiles { ref fractions, is_array, ty } => {
+                let at = |fraction| expression::quantile_from_sketch(parts[0].into(), fraction, ty);
+                if !is_array {
+                    return at(fractions[0].clone());
+                }
+                let least = at(Expr::Literal(model::Value::Float(model::Float(0.0)), Type::Double))?;
+                let array = expression::array_of(
+                    fractions.iter().cloned().map(at).collect::<Result<_>>()?,
+                    least.ty().unmodified(),
+                )?;
+                Ok(tree::when(tree::not(tree::is_null(least)), array))
+            }
         }
     }
 }
@@ -101,6 +120,9 @@ impl QueryBinder<'_> {
         let level = self.owner(first_mention, inputs, "aggregate functions")?;
         if call.within_group {
             return self.ordered_set(&call.name, level, args, order, filter);
+        }
+        if call.name == "median" {
+            return self.median(call, level, args, filter);
         }
         if row.is_some() {
             return self.count_distinct_rows(level, args, filter);
@@ -163,7 +185,18 @@ impl QueryBinder<'_> {
         column
     }
 
-    pub fn recipe(&mut self, call: &Call, mut args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {
+    pub fn recipe(&mut self, call: &Call, args: Vec<Expr>, filter: Option<Expr>) -> Result<Recipe> {
+        let Recipe { mut args, parts, finish } =
+            if is_summary(&call.name) { self.summary(call, args)? } else { self.recipe_in_postgres(call, args)? };
+        if let Some(filter) = filter {
+            let first = args.first().cloned().unwrap_or(Expr::TRUE);
+            args.splice(..args.len().min(1), [tree::when(filter, first)]);
+        }
+        let args = args.into_iter().map(|arg| if expression::is_volatile(&arg) { self.once(arg) } else { arg });
+        Ok(Recipe { args: args.collect(), parts, finish })
+    }
+
+    fn recipe_in_postgres(&mut self, call: &Call, mut args: Vec<Expr>) -> Result<Recipe> {
         use Type::*;
         let name = call.name.as_str();
         let spread = match name {
@@ -255,12 +288,7 @@ impl QueryBinder<'_> {
         if name == "count" && !call.distinct && call.over.is_none() {
             args.retain(|arg| !matches!(arg, Expr::Literal(value, _) if *value != model::Value::Null));
         }
-        if let Some(filter) = filter {
-            let first = args.first().cloned().unwrap_or(Expr::TRUE);
-            args.splice(..args.len().min(1), [tree::when(filter, first)]);
-        }
-        let args = args.into_iter().map(|arg| if expression::is_volatile(&arg) { self.once(arg) } else { arg });
-        Ok(Recipe { args: args.collect(), parts, finish })
+        Ok(Recipe { args, parts, finish })
     }
 
     /// Makes `args` those of a `string_agg`. The user's own follow, if distinct rows are to be sorted by them.

@@ -47,7 +47,7 @@ impl QueryBinder<'_> {
             }
             E::Interval(interval) => self.interval(interval),
             E::Cast {
-                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                kind: kind @ (ast::CastKind::Cast | ast::CastKind::DoubleColon | ast::CastKind::TryCast),
                 expr,
                 data_type,
                 array,
@@ -56,6 +56,9 @@ impl QueryBinder<'_> {
                 let target = self.type_written(data_type)?;
                 let target = target.array().filter(|_| *array).unwrap_or(target);
                 let value = match (unnested(expr), target.element()) {
+                    _ if *kind == ast::CastKind::TryCast => {
+                        return self.expr_for(expr, target).and_then(|value| self.try_cast(value, target));
+                    }
                     (E::Array(list), element @ Some(_)) => self.array(list, element)?,
                     _ => self.expr_for(expr, target)?,
                 };
@@ -180,7 +183,11 @@ impl QueryBinder<'_> {
             .or_else(|error| if self.is_in_stored_text() { Ok(()) } else { Err(error) })?;
         self.mark_constants(name, &mut args);
         let is_in_c = |column: &_| self.builder.in_c.contains(column);
-        Ok(self.parameters.learn(expression::marks::collated_call(name, args, &is_in_c, &self.environment)?))
+        let call = expression::marks::collated_call(name, args, &is_in_c, &self.environment)?;
+        if expression::is_since_version_9(&call) {
+            self.require_version_9(name)?;
+        }
+        Ok(self.parameters.learn(call))
     }
 
     fn call_on<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
@@ -263,7 +270,7 @@ impl QueryBinder<'_> {
             {
                 Ok(negate_if(name == NOT_BETWEEN_SYMMETRIC, self.between(left, &ends[0], &ends[1], true)?))
             }
-            (BinaryOperator::Overlaps, _) => Err(Error::unsupported("OVERLAPS")),
+            (BinaryOperator::Overlaps, _) => self.overlaps([left, right]),
             (BinaryOperator::PGCustomBinaryOperator(path), _) => match &path[..] {
                 [name] => self.comparison(left, name, right),
                 [schema, name] if schema == "pg_catalog" => self.comparison(left, name, right),

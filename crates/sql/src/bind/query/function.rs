@@ -18,6 +18,7 @@ pub struct Call<'e> {
     pub within_group: bool,
     pub filter: Option<&'e ast::Expr>,
     pub over: Option<&'e ast::WindowType>,
+    pub null_treatment: Option<ast::NullTreatment>,
 }
 
 /// PostgreSQL's aggregates that we lack. They are refused, where any other unknown name is undefined.
@@ -32,11 +33,21 @@ impl<'e> Call<'e> {
         refuse(&[
             (*uses_odbc_syntax, "ODBC's syntax for calls"),
             (*parameters != ast::FunctionArguments::None, "a call with two lists of arguments"),
-            (null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS"),
         ])?;
         let (name, filter, over) = (built_in(name)?, filter.as_deref(), over.as_ref());
         let (order, within_group) = (&within_group[..], !within_group.is_empty());
-        let mut call = Self { name, args: Vec::new(), star: false, distinct: false, order, within_group, filter, over };
+        let null_treatment = *null_treatment;
+        let mut call = Self {
+            name,
+            args: Vec::new(),
+            star: false,
+            distinct: false,
+            order,
+            within_group,
+            filter,
+            over,
+            null_treatment,
+        };
         let ast::FunctionArgumentList { duplicate_treatment, args, clauses } = match args {
             ast::FunctionArguments::None => return Ok(call),
             ast::FunctionArguments::Subquery(_) => {
@@ -56,6 +67,7 @@ impl<'e> Call<'e> {
         for clause in clauses {
             match clause {
                 ast::FunctionArgumentClause::OrderBy(order) => call.order = order,
+                ast::FunctionArgumentClause::IgnoreOrRespectNulls(treatment) => call.null_treatment = Some(*treatment),
                 other => return Err(Error::unsupported(format!("{other} in a call"))),
             }
         }
@@ -84,6 +96,9 @@ impl QueryBinder<'_> {
         let name = call.name.as_str();
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
         ordered_set::check_syntax(&call)?;
+        if let Some(treatment) = call.null_treatment.filter(|_| !window::PICKING.contains(&name)) {
+            return Err(Error::unsupported(format!("{treatment} in {name}")));
+        }
         if let Some(over) = call.over {
             return self.window_function(&call, over);
         }

@@ -104,7 +104,16 @@ impl QueryBinder<'_> {
         Ok(tree::when(is_given, array))
     }
 
-    fn fraction(&mut self, name: &str, arg: Expr) -> Result<Expr> {
+    /// The values of the rows on either side of a continuous percentile.
+    pub fn ends_of_percentile(&mut self, name: &str, level: usize, value: Expr, fraction: &Expr) -> [Expr; 2] {
+        [Candidates::FromFloor, Candidates::FromCeiling].map(|end| {
+            let (candidates, least) =
+                (Some(end(fraction.clone())), Request::new(Aggregate::Min, std::slice::from_ref(&value)));
+            self.part(level, Request { distinct: true, candidates, ..least }, name, value.ty()).into()
+        })
+    }
+
+    pub fn fraction(&mut self, name: &str, arg: Expr) -> Result<Expr> {
         let arg = self.cast(arg, Type::Double, Coercion::Implicit)?;
         match self.constant(arg, &format!("the fraction of {name}"))? {
             Value::Float(Float(fraction)) if !(0.0..=1.0).contains(&fraction) => {

@@ -4,7 +4,7 @@ use expression::Coercion;
 use itertools::Itertools;
 use model::{
     Aggregate, Column, Comparison, Error, Expr, Float, Result, SqlState, Type, Value,
-    logical::{Bound, Frame, Logical, Window, WindowCall, WindowFunction},
+    logical::{Bound, Exclusion, Frame, Logical, Pick, Window, WindowCall, WindowFunction},
 };
 use sqlparser::ast::{self, WindowFrameBound, WindowFrameUnits};
 
@@ -18,13 +18,19 @@ use super::{
     row_order::RowOrder,
     scope::Clause,
 };
-use crate::{lower::tree, parse::identifier};
+use crate::{
+    lower::tree,
+    parse::{identifier, split_exclusion},
+};
 
 #[rustfmt::skip]
 pub const NAMES: &[&str] = &[
     "cume_dist", "dense_rank", "first_value", "lag", "last_value", "lead", "nth_value", "ntile", "percent_rank", "rank",
     "row_number",
 ];
+
+/// Those that give the value of one row, and so may ignore NULLs.
+pub const PICKING: &[&str] = &["first_value", "lag", "last_value", "lead", "nth_value"];
 
 /// A window function whose arguments are not yet columns.
 pub struct WindowPart {
@@ -39,6 +45,9 @@ struct Over {
     partition: Vec<Expr>,
     order: Vec<Order>,
     ends: [End; 2],
+    exclusion: Exclusion,
+    /// Whether repeats of a value are left out of the frame too.
+    distinct: bool,
 }
 
 #[derive(Clone, PartialEq)]
@@ -57,7 +66,7 @@ impl WindowPart {
     }
 
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        let Over { partition, order, ends } = &mut self.over;
+        let Over { partition, order, ends, .. } = &mut self.over;
         let ends = ends.iter_mut().flat_map(|end| match end {
             End::Fixed(_) => Vec::new(),
             End::Range { key, limit } => vec![key, limit],
@@ -72,7 +81,10 @@ impl QueryBinder<'_> {
             return fail(SqlState::WINDOWING_ERROR, format!("window functions are not allowed in {place}"));
         }
         refuse(&[
-            (call.distinct, "DISTINCT in a window function"),
+            (
+                call.distinct && NAMES.contains(&call.name.as_str()),
+                "DISTINCT in a window function that is not an aggregate",
+            ),
             (!call.order.is_empty(), "ORDER BY among a window function's arguments"),
         ])?;
         let (name, inside) = (call.name.as_str(), Clause::Grouped("the arguments or the window of a window function"));
@@ -82,9 +94,18 @@ impl QueryBinder<'_> {
             let filter = call.filter.map(|filter| self.in_clause(inside, |binder| binder.condition(filter, "FILTER")));
             let recipe = self.recipe(call, args, filter.transpose()?)?;
             let parts = recipe.parts.iter().map(|&(function, name, ty)| {
-                self.window_part(name, WindowFunction::Aggregate(function), recipe.args.clone(), over.clone(), ty)
+                let is_distinct = call.distinct || call.name == "approx_count_distinct";
+                let distinct = is_distinct && !matches!(function, Aggregate::Min | Aggregate::Max);
+                if distinct {
+                    self.check_distinct(call, function, &recipe.args, &over)?;
+                }
+                let function = match over.exclusion {
+                    Exclusion::NoOthers => WindowFunction::Aggregate(function),
+                    exclusion => WindowFunction::Excluding(function, exclusion),
+                };
+                Ok(self.window_part(name, function, recipe.args.clone(), Over { distinct, ..over.clone() }, ty))
             });
-            return recipe.finish(&parts.collect_vec());
+            return recipe.finish(&parts.collect::<Result<Vec<_>>>()?);
         }
         if !NAMES.contains(&name) {
             self.call(name, args)?;
@@ -93,7 +114,26 @@ impl QueryBinder<'_> {
         }
         refuse(&[(call.filter.is_some(), "FILTER in a window function that is not an aggregate")])?;
         let (function, args, ty) = self.positional_function(name, args)?;
+        let ignores_nulls = call.null_treatment == Some(ast::NullTreatment::IgnoreNulls);
+        if ignores_nulls {
+            self.require_version_9("IGNORE NULLS")?;
+        }
+        let function = function.map(|function| picking(function, over.exclusion, ignores_nulls));
         Ok(function.map_or(tree::null(ty), |function| self.window_part(name, function, args, over, ty).into()))
+    }
+
+    fn check_distinct(&self, call: &Call, function: Aggregate, args: &[Expr], over: &Over) -> Result<()> {
+        self.require_version_9("DISTINCT in a window function")?;
+        let start_moves = over.ends[0] != End::Fixed(Bound::Unbounded);
+        refuse(&[
+            (over.exclusion != Exclusion::NoOthers, "DISTINCT over a frame with EXCLUDE"),
+            (
+                start_moves && function != Aggregate::Count,
+                &format!("DISTINCT in {} over a frame whose start moves", call.name),
+            ),
+            (!args.iter().skip(1).all(super::marks::is_constant), "DISTINCT in a window with a separator that varies"),
+        ])?;
+        args.iter().try_for_each(|arg| expression::require_order(arg.ty()))
     }
 
     /// There is no function if a NULL argument makes the result NULL.
@@ -154,8 +194,8 @@ impl QueryBinder<'_> {
             return part.output;
         }
         let output = match function {
-            _ if !args.is_empty() => self.part_column(name, false, &args, ty),
-            WindowFunction::Aggregate(_) => self.builder.names.column("count(*)", ty),
+            _ if !args.is_empty() => self.part_column(name, over.distinct, &args, ty),
+            WindowFunction::Aggregate(_) | WindowFunction::Excluding(..) => self.builder.names.column("count(*)", ty),
             _ => self.builder.names.column(format!("{name}()"), ty),
         };
         self.block().windows.push(WindowPart { function, args, over, output });
@@ -186,8 +226,8 @@ impl QueryBinder<'_> {
 
     /// `spec`, completed from the named window that it builds on.
     fn inherit(&mut self, spec: &ast::WindowSpec) -> Result<ast::WindowSpec> {
-        let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
-        let mut base = self.named_window(name)?;
+        let (Some(name), exclusion) = split_exclusion(&spec.window_name) else { return Ok(spec.clone()) };
+        let mut base = self.named_window(&name)?;
         let overrides = !spec.partition_by.is_empty() || (!spec.order_by.is_empty() && !base.order_by.is_empty());
         if overrides || base.window_frame.is_some() {
             let message = format!("cannot override the PARTITION BY, ORDER BY or frame of window \"{}\"", name.value);
@@ -195,11 +235,12 @@ impl QueryBinder<'_> {
         }
         base.order_by.extend(spec.order_by.iter().cloned());
         base.window_frame = spec.window_frame.clone();
+        base.window_name = spec.window_name.clone().filter(|_| exclusion != Exclusion::NoOthers);
         Ok(base)
     }
 
     fn over(&mut self, over: &ast::WindowType) -> Result<Over> {
-        let ast::WindowSpec { window_name: _, partition_by, order_by, window_frame } = match over {
+        let ast::WindowSpec { window_name, partition_by, order_by, window_frame } = match over {
             ast::WindowType::NamedWindow(name) => self.named_window(name)?,
             ast::WindowType::WindowSpec(spec) => self.inherit(spec)?,
         };
@@ -222,7 +263,11 @@ impl QueryBinder<'_> {
             return fail(SqlState::WINDOWING_ERROR, "GROUPS mode requires an ORDER BY clause");
         }
         let ends = [self.frame_end(units, &start_bound, &mut order)?, self.frame_end(units, &end_bound, &mut order)?];
-        Ok(Over { partition, order, ends })
+        let (_, exclusion) = split_exclusion(&window_name);
+        if exclusion != Exclusion::NoOthers {
+            self.require_version_9("EXCLUDE in a window frame")?;
+        }
+        Ok(Over { partition, order, ends, exclusion, distinct: false })
     }
 
     /// Drawn anew for each call, a volatile key would give the sum and the count of one average different orders.
@@ -324,6 +369,7 @@ impl QueryBinder<'_> {
         let mut columns = self.compute(plan, exprs)?.into_iter();
         let mut next = || columns.next().expect("each expression has its column");
         let mut windows: Vec<Window> = Vec::new();
+        let distinct = parts.iter().filter(|part| part.over.distinct).map(|part| part.output).collect_vec();
         for WindowPart { function, args, over, output } in parts {
             let partition = tree::unique(over.partition.iter().map(|_| next()).collect());
             let order = over.order.iter().map(|key| key.on(next())).collect_vec();
@@ -344,10 +390,23 @@ impl QueryBinder<'_> {
             if window.calls.iter().any(tells_peers_apart) {
                 window.order = arrival.breaking_ties_of(&window.order);
             }
+            self.builder.drop_repeats_in_frames(plan, &mut window, &distinct);
             *plan = Logical::Window { input: Box::new(tree::take(plan)), window };
         }
         Ok(())
     }
+}
+
+/// `function`, or its form for when not every row counts.
+fn picking(function: WindowFunction, exclusion: Exclusion, ignores_nulls: bool) -> WindowFunction {
+    let pick = match function {
+        _ if exclusion == Exclusion::NoOthers && !ignores_nulls => return function,
+        WindowFunction::Shift(rows) if ignores_nulls => Pick::Shift(rows),
+        WindowFunction::NthValue(nth) => Pick::Nth(nth),
+        WindowFunction::LastValue => Pick::Last,
+        _ => return function,
+    };
+    WindowFunction::Picking { pick, exclusion, ignores_nulls }
 }
 
 /// Whether its result depends on the order of rows that the window's ORDER BY leaves open.
