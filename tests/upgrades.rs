@@ -160,8 +160,26 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
     let newest = ClusterVersion::NEWEST;
     let all_but_one = [format!("f|{newest}|1"), "t|1|1".into()];
     eventually("the others have started", async || client.rows(versions).await == all_but_one).await;
+    let newer = [
+        "SELECT approx_count_distinct(1)",
+        "SELECT max_by(1, 2)",
+        "SELECT lag(1) IGNORE NULLS OVER ()",
+        "SELECT count(DISTINCT 1) OVER ()",
+        "SELECT sum(1) OVER (ROWS 1 PRECEDING EXCLUDE TIES)",
+        "SELECT TRY_CAST('1' AS int)",
+        "SELECT hashtext('')",
+        "SELECT (date '2024-01-01', date '2024-01-02') OVERLAPS (date '2024-01-01', date '2024-01-02')",
+        "SELECT date 'infinity'",
+        "SELECT word::timestamp FROM unnest(ARRAY['epoch', '-infinity']) word",
+    ];
+    for query in newer {
+        assert_eq!(client.state(query).await, "55000", "{query}");
+    }
     restart(3).await;
     assert_eq!(client.rows(versions).await, ["f", "t"].map(|is_late| format!("{is_late}|{newest}|{newest}")));
+    for query in newer {
+        eventually(query, async || client.simple_query(query).await.is_ok()).await;
+    }
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use arrow::datatypes::IntervalMonthDayNano;
 use chrono::{Datelike, Months, NaiveDate};
 use model::{Error, Result, SqlState};
 
-use crate::TimeZone;
+use crate::{TimeZone, infinity::is_infinite};
 
 pub const SECOND_MICROS: i64 = 1_000_000;
 pub const MINUTE_MICROS: i64 = 60 * SECOND_MICROS;
@@ -42,6 +42,12 @@ pub fn checked_date(days: i64) -> Result<i32> {
 pub fn checked_timestamp(micros: i64) -> Result<i64> {
     let range = FIRST_DAY * DAY_MICROS..(LAST_DAY + 1) * DAY_MICROS;
     if range.contains(&micros) { Ok(micros) } else { Err(out_of_range("timestamp")) }
+}
+
+/// For a result that is infinite only if an argument was.
+#[inline]
+pub fn checked_or_infinite(micros: i64) -> Result<i64> {
+    if is_infinite(micros) { Ok(micros) } else { checked_timestamp(micros) }
 }
 
 pub fn checked_time(micros: i64) -> Result<i64> {
@@ -86,6 +92,9 @@ pub fn named_year(year: i32) -> i32 {
 
 /// Months first, keeping the day of the month where it exists; then days, on the local clock; then time.
 pub fn add(timestamp: i64, interval: Interval, zone: TimeZone) -> Result<i64> {
+    if is_infinite(timestamp) {
+        return Ok(timestamp);
+    }
     let mut instant = timestamp;
     if interval.months != 0 {
         let local = zone.to_local(instant);
@@ -107,6 +116,9 @@ pub fn age(later: i64, earlier: i64) -> Result<Interval> {
 
 /// As `age`, of two readings of a clock. The `later` one may be the less, if the clock was put back between them.
 pub fn time_since(later: i64, earlier: i64) -> Result<Interval> {
+    if is_infinite(later) || is_infinite(earlier) {
+        return Err(out_of_range("timestamp"));
+    }
     let (to, from) = (date(day_of(later)), date(day_of(earlier)));
     let mut micros = later.rem_euclid(DAY_MICROS) - earlier.rem_euclid(DAY_MICROS);
     let mut days = i64::from(to.day()) - i64::from(from.day());

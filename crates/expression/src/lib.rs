@@ -22,6 +22,7 @@ mod environment;
 mod facts;
 mod fold;
 mod formats;
+mod infinity;
 mod json;
 mod limit;
 mod long;
@@ -51,6 +52,7 @@ pub use environment::{Environment, KnownEnums, LastValues, LiteralClock};
 pub use facts::{TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, time_grain};
 pub use fold::{fold, fold_around_marks};
 pub use formats::{ColumnBuilder, ColumnWriter, admit, catalog::named_oid, exponent_bytes, parse_binary, parse_text};
+pub use infinity::{allow_infinite_times, own_bound, with_foreign_infinities};
 pub use json::write::JsonWriter;
 pub use limit::{
     VALUES_PER_BUDGET, check_row_lengths, is_beyond_limit, set_value_limit, text_bytes, value_limit_bytes,

@@ -8,7 +8,10 @@ use std::{
 use hashbrown::HashMap;
 use model::{Error, Result, SqlState};
 
-use crate::calendar::{self, DAY_MICROS, SECOND_MICROS};
+use crate::{
+    calendar::{self, DAY_MICROS, SECOND_MICROS},
+    infinity::is_infinite,
+};
 
 /// The default is UTC. It prints as text that `parse` reads back.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -116,8 +119,19 @@ impl TimeZone {
         }
     }
 
+    /// What its clocks are called at an instant. The name that a fixed offset was given is not kept.
+    pub(crate) fn abbreviation(self, instant: i64) -> Option<String> {
+        match self.place().0 {
+            Rules::Named(place) => Some(place.rules().to_offset_info(with_same_rules(instant)).abbreviation().into()),
+            rules => (rules == Rules::default()).then(|| "UTC".into()),
+        }
+    }
+
     #[inline]
     pub(crate) fn to_local(self, instant: i64) -> i64 {
+        if is_infinite(instant) {
+            return instant;
+        }
         instant.saturating_add(i64::from(self.east_seconds(instant)) * SECOND_MICROS)
     }
 
@@ -125,6 +139,9 @@ impl TimeZone {
     /// twice takes the offset from after it.
     #[inline]
     pub(crate) fn to_instant(self, local: i64) -> i64 {
+        if is_infinite(local) {
+            return local;
+        }
         let with_offset_at = |instant| local.saturating_sub(i64::from(self.east_seconds(instant)) * SECOND_MICROS);
         if self.0 == Rules::MoscowStandard {
             return with_offset_at(self.place().to_instant(local));

@@ -52,6 +52,11 @@ pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
     expression::to_text(array, ty, expression::TimeZone::default())
 }
 
+/// A flat column in which an infinite date or timestamp is the greatest integer or its negative, as in DuckDB.
+pub fn with_foreign_infinities(array: &ArrayRef) -> ArrayRef {
+    expression::with_foreign_infinities(array).unwrap_or_else(|| array.clone())
+}
+
 /// Whether a client gets its values as they are printed.
 pub fn is_sent_as_text(ty: Type) -> bool {
     matches!(ty, Type::LongNumeric | Type::Jsonb | Type::Reg(_) | Type::Enum(_)) || ty.is_padded()
@@ -76,7 +81,7 @@ pub fn for_client(batch: RecordBatch, types: Arc<[Type]>) -> impl Iterator<Item 
         let piece = model::form::map_columns(&batch.slice(0, rows), |array| match each_type.next() {
             Some(&ty) if is_sent_as_text(ty) => as_text(array, ty),
             Some(Type::Array(element)) => lists::for_client(array, element.ty()),
-            _ => array.clone(),
+            _ => with_foreign_infinities(array),
         });
         let mut times = piece.columns().iter().zip(&*types).filter(|(_, ty)| ty.scalar().unrounded() == Type::Time);
         if times.any(|(array, _)| has_end_of_day(array)) {

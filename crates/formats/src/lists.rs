@@ -19,7 +19,11 @@ pub fn field(name: String, element: Type) -> Field {
 /// A column of arrays, in the layout that `field` promises.
 pub fn for_client(arrays: &ArrayRef, element: Type) -> ArrayRef {
     let (elements, offsets) = to_elements(arrays, element);
-    let elements = if columns::is_sent_as_text(element) { columns::as_text(&elements, element) } else { elements };
+    let elements = if columns::is_sent_as_text(element) {
+        columns::as_text(&elements, element)
+    } else {
+        columns::with_foreign_infinities(&elements)
+    };
     let item = Field::new_list_field(elements.data_type().clone(), true);
     Arc::new(ListArray::new(item.into(), offsets, elements, arrays.nulls().cloned()))
 }

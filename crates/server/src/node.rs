@@ -237,6 +237,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
         tickets,
     };
     let catalog = Catalog::open(catalog).await?;
+    allow_infinite_times_once_upgraded(&catalog);
     ownership::claim(&catalog_dir, &segments_dir)?;
     memory::spawn(TheNode, ownership::keep_claim(catalog_dir, segments_dir.clone()));
     let shards =
@@ -259,6 +260,16 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     let engine = Engine::start(transport, Coordinator::new(catalog, shards, executor, governor.clone(), threads));
     engine.catalog().say_serving().await;
     Ok((engine, governor))
+}
+
+fn allow_infinite_times_once_upgraded(catalog: &Catalog) {
+    let (mut changes, catalog) = (catalog.changes(), catalog.clone());
+    let is_upgraded = move || catalog.latest().cluster_version() >= model::ClusterVersion::V9;
+    expression::allow_infinite_times(is_upgraded());
+    memory::spawn(TheNode, async move {
+        while !is_upgraded() && changes.changed().await.is_ok() {}
+        expression::allow_infinite_times(is_upgraded());
+    });
 }
 
 fn serve_http(

@@ -108,7 +108,7 @@ fn what_we_lack_is_refused() {
         "SELECT * FROM a JOIN b USING (id, k) AS both_keys",
         "SELECT 1 FROM a GROUP BY GROUPING SETS ((id), GROUPING SETS (k, s))",
         "SELECT 'a'::bytea LIKE 'a'::bytea",
-        "SELECT sum(k) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM a",
+        "SELECT sum(DISTINCT k) OVER (ROWS 1 PRECEDING EXCLUDE TIES) FROM a",
         "SELECT percentile_cont(id) WITHIN GROUP (ORDER BY k) FROM a GROUP BY id",
         "SELECT rank(1) WITHIN GROUP (ORDER BY k) FROM a",
         "SELECT count(generate_series(1, 2))",

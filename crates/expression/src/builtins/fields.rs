@@ -8,10 +8,11 @@ use crate::{
     Long, TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, SECOND_MICROS, Unit, midnight, named_year},
     decimal::Decimal,
+    infinity::is_infinite,
     run::Call,
 };
 
-const JULIAN_DAY_OF_1970: i64 = 2_440_588;
+pub const JULIAN_DAY_OF_1970: i64 = 2_440_588;
 
 type Name<'a> = (&'a str, Option<Unit>);
 
@@ -19,25 +20,27 @@ type Name<'a> = (&'a str, Option<Unit>);
 macro_rules! extract {
     ($params:tt, $field:expr) => {{
     const FIXED: Builtin = fallible!("extract", $params -> Fixed, $field);
-    const LONG: Builtin = fallible!("extract", $params -> Numeric, Long::from($field));
+    const LONG: Builtin = fallible!("extract", $params -> Numeric, $field.map(Long::from));
         let kernel =
             |call: &Call| if call.ty == Type::LongNumeric { (LONG.kernel)(call) } else { (FIXED.kernel)(call) };
-        Builtin::new("extract", FIXED.params, kernel).returning(field_type).failing(can_fail)
+        Builtin::new("extract", FIXED.params, kernel)
+            .returning(field_type)
+            .failing(|args| can_fail(args) || grows(constant_unit(args)))
     }};
 }
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
-    extract!((unit: UnitName, date: Date), with(unit, Type::Date, |unit| of_date(unit, date))?),
-    extract!((unit: UnitName, time: Timestamp), of_timestamp(unit, time)?),
-    extract!((unit: UnitName, time: Instant, zone: Zone), of_instant(unit, time, zone)?),
-    extract!((unit: UnitName, time: Time), of_time(unit, time)?),
-    extract!((unit: UnitName, span: Interval), with(unit, Type::Interval, |unit| of_interval(unit, span))?),
-    fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?, || midnight(date))).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?, || time)).failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?, || zone.to_local(time)))
+    extract!((unit: UnitName, date: Date), exact_field(unit, midnight(date), with(unit, Type::Date, |unit| of_date(unit, date))?)?),
+    extract!((unit: UnitName, time: Timestamp), exact_field(unit, time, of_timestamp(unit, time)?)?),
+    extract!((unit: UnitName, time: Instant, zone: Zone), exact_field(unit, time, of_instant(unit, time, zone)?)?),
+    extract!((unit: UnitName, time: Time), Some(of_time(unit, time)?)),
+    extract!((unit: UnitName, span: Interval), Some(with(unit, Type::Interval, |unit| of_interval(unit, span))?)),
+    fallible!("date_part", (unit: UnitName, date: Date) -> Double, as_float(unit, of_timestamp(unit, midnight(date))?, midnight(date))).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Timestamp) -> Double, as_float(unit, of_timestamp(unit, time)?, time)).failing(can_fail),
+    fallible!("date_part", (unit: UnitName, time: Instant, zone: Zone) -> Double, as_float(unit, of_instant(unit, time, zone)?, zone.to_local(time)))
         .failing(can_fail),
-    fallible!("date_part", (unit: UnitName, time: Time) -> Double, as_float(unit, of_time(unit, time)?, || time)),
+    fallible!("date_part", (unit: UnitName, time: Time) -> Double, as_float(unit, of_time(unit, time)?, time)),
     fallible!("date_part", (unit: UnitName, span: Interval) -> Double,
         with(unit, Type::Interval, |unit| float_of_interval(unit, span))?).failing(can_fail),
     fallible!("date_trunc", (unit: UnitName, time: Timestamp) -> Timestamp, with(length(unit), Type::Timestamp, |unit| truncated(unit, time))?)
@@ -51,15 +54,30 @@ pub const ALL: &[Builtin] = &[
 ];
 
 /// `date_part` computes in doubles, and so rounds several times. These are the sums that give PostgreSQL's last digit.
-fn as_float((_, unit): Name, field: Decimal, local: impl FnOnce() -> i64) -> f64 {
-    match unit {
+fn as_float((_, unit): Name, field: Decimal, local: i64) -> Option<f64> {
+    Some(match unit {
+        _ if is_infinite(local) => return grows(unit).then_some(f64::INFINITY.copysign(local as f64)),
         Some(Unit::Epoch) => field.digits as f64 / SECOND_MICROS as f64,
         Some(Unit::Julian) => {
-            let local = local();
             let seconds = whole_plus_fraction(Decimal::new(local.rem_euclid(DAY_MICROS), 6));
             (local.div_euclid(DAY_MICROS) + JULIAN_DAY_OF_1970) as f64 + seconds / 86_400.0
         }
         _ => whole_plus_fraction(field),
+    })
+}
+
+/// Whether the field of an infinite time is infinite too. The others, which come round again, are NULL.
+fn grows(unit: Option<Unit>) -> bool {
+    use Unit::*;
+    matches!(unit, Some(Year | Decade | Century | Millennium | Epoch | IsoYear | Julian))
+}
+
+#[inline]
+fn exact_field((name, unit): Name, time: i64, field: Decimal) -> Result<Option<Decimal>> {
+    match is_infinite(time) {
+        true if grows(unit) => Err(Error::unsupported(format!("extract of the {name} of an infinite time"))
+            .with_hint("A numeric cannot be infinite. Use date_part, which gives a double.")),
+        is_infinite => Ok((!is_infinite).then_some(field)),
     }
 }
 
@@ -196,7 +214,9 @@ fn of_interval(unit: Unit, interval: calendar::Interval) -> Option<Decimal> {
 
 #[inline]
 fn truncated(unit: Unit, time: i64) -> Option<i64> {
-    if let Some(length) = unit.micros() {
+    if is_infinite(time) {
+        return (unit <= Unit::Millennium).then_some(time);
+    } else if let Some(length) = unit.micros() {
         return Some(time - time.rem_euclid(length));
     }
     let days = calendar::day_of(time);
@@ -235,11 +255,15 @@ fn truncated_interval(unit: Unit, interval: calendar::Interval) -> Option<calend
 }
 
 fn binned(stride: calendar::Interval, time: i64, origin: i64) -> Result<i64> {
-    if stride.months != 0 {
+    if is_infinite(time) {
+        return Ok(time);
+    } else if is_infinite(origin) {
+        return Err(calendar::out_of_range("origin"));
+    } else if stride.months != 0 {
         return Err(Error::unsupported("a stride of months or years"));
     }
     match midnight(stride.days).saturating_add(stride.micros) {
         ..=0 => Err(Error::new(model::SqlState::DATETIME_OVERFLOW, "stride must be greater than zero")),
-        length => Ok(time.saturating_sub((time - origin).rem_euclid(length))),
+        length => calendar::checked_timestamp(time.saturating_sub((time - origin).rem_euclid(length))),
     }
 }

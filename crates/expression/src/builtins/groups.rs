@@ -58,6 +58,10 @@ impl Groups {
         Ok(Self { root: planner.shape(pattern)?, automata: planner.automata })
     }
 
+    pub fn share_constraints(&mut self, of: &Automata) {
+        self.automata.set_constraints(of.constraints().to_vec());
+    }
+
     pub fn locate(&mut self, text: &str, found: Range<usize>) -> Result<Spans> {
         let mut division = Division { text, automata: &mut self.automata, spans: Spans::default() };
         division.spans[0] = Some(found.clone());

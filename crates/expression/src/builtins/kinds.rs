@@ -196,13 +196,17 @@ pushes! {
     Double: Option<f64> => |out, value| out.builder.append_option(value);
     Date: i32 => |out, value| out.builder.append_value(value);
     Time: i64 => |out, value| out.builder.append_value(value);
-    Timestamp: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
-    Instant: i64 => |out, value| out.builder.append_value(calendar::checked_timestamp(value)?);
+    Timestamp: i64 => |out, value| out.builder.append_value(calendar::checked_or_infinite(value)?);
+    Instant: i64 => |out, value| out.builder.append_value(calendar::checked_or_infinite(value)?);
     Interval: calendar::Interval => |out, value| out.builder.append_value(value.into());
     Uuid: [u8; 16] => |out, value| out.builder.append_value(value)?;
     Fixed: Decimal => |out, value| {
         let digits = decimal::shape(out.ty).and_then(|shape| value.rounded_to(shape));
         out.builder.append_value(digits.ok_or_else(decimal::overflow)?)
+    };
+    Fixed: Option<Decimal> => |out, value| match value {
+        Some(value) => out.push(value)?,
+        None => out.push_null(),
     };
     Numeric: Long => |out, value| {
         out.scratch.clear();

@@ -20,6 +20,7 @@ use regex_syntax::ast::{Ast, parse::Parser};
 
 use super::{
     groups::{Groups, Spans, group_count},
+    lookaround::Lookaround,
     match_length::MatchLength,
     pattern::invalid_regex,
 };
@@ -48,6 +49,8 @@ pub struct Matcher {
     /// It sees every match from a given start. Like the next, it is made when first needed.
     all_ends: Option<Box<(DFA, Cache)>>,
     groups: Option<Box<Groups>>,
+    /// If the pattern has any, this does all searches.
+    lookaround: Option<Box<Lookaround>>,
 }
 
 impl Matcher {
@@ -60,6 +63,7 @@ impl Matcher {
         let parsed = parse(&translated)?;
         Ok(Self {
             length: MatchLength::wanted_by(&parsed),
+            lookaround: Lookaround::of(&translated, &parsed, syntax)?.map(Box::new),
             source: (translated, syntax),
             cache: library.create_cache(),
             group_count: group_count(&parsed),
@@ -83,8 +87,18 @@ impl Matcher {
         self.group_count > 0
     }
 
+    /// Must be called before the first `find` in each text.
+    #[inline]
+    pub fn forget_text(&mut self) {
+        self.lookaround.iter_mut().for_each(|lookaround| lookaround.forget_text());
+    }
+
     pub fn is_match(&mut self, text: &str) -> Result<bool> {
         memory::check()?;
+        if let Some(lookaround) = &mut self.lookaround {
+            lookaround.forget_text();
+            return Ok(lookaround.starts(text)?.first_from(0).is_some());
+        }
         let input = Input::new(text).earliest(true);
         match text.len() <= self.short_bytes {
             true => Ok(self.library.search_half_with(&mut self.cache, &input).is_some()),
@@ -95,6 +109,9 @@ impl Matcher {
     /// The first match from the byte `at` on, which may lie beyond the text.
     pub fn find(&mut self, text: &str, at: usize) -> Result<Option<Range<usize>>> {
         memory::check()?;
+        if let Some(lookaround) = &mut self.lookaround {
+            return lookaround.find(text, at);
+        }
         let Some(rest_bytes) = text.len().checked_sub(at) else { return Ok(None) };
         let input = Input::new(text).range(at..);
         let found = match rest_bytes <= self.short_bytes {
@@ -121,6 +138,9 @@ impl Matcher {
                 return Err(too_complex()
                     .with_detail(format!("Its groups can be located in a match of up to {most_bytes} bytes.")));
             }
+        }
+        if let Some(lookaround) = &mut self.lookaround {
+            return lookaround.groups(text, found);
         }
         let (source, syntax) = &self.source;
         let groups = match &mut self.groups {

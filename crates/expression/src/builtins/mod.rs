@@ -17,9 +17,11 @@ mod json;
 mod json_builders;
 mod kinds;
 mod like;
+mod lookaround;
 mod match_length;
 mod matcher;
 mod math;
+mod number_picture;
 mod numerics;
 mod pattern;
 mod periods;
@@ -29,6 +31,7 @@ mod reach;
 mod read_time;
 mod regex;
 mod sets;
+mod similarity;
 mod summaries;
 mod text;
 mod time;
@@ -64,7 +67,7 @@ pub const EXACT_SPREAD: &str = "spread_from_power_sums";
 pub const LONG_SPREAD: &str = "spread_from_long_power_sums";
 
 /// The lists from `FIRST_SPECIAL` on hold the functions that typing chooses itself, and that `special` finds.
-const LISTS: [&[Builtin]; 19] = [
+const LISTS: [&[Builtin]; 23] = [
     text::ALL,
     case::ALL,
     pattern::ALL,
@@ -77,6 +80,10 @@ const LISTS: [&[Builtin]; 19] = [
     json::ALL,
     sets::SPLITTING,
     periods::ALL,
+    number_picture::ALL,
+    numerics::SCALES,
+    picture::OF_INTERVALS,
+    similarity::ALL,
     polymorphic::ALL,
     arrays::ALL,
     json_builders::ALL,
@@ -85,10 +92,11 @@ const LISTS: [&[Builtin]; 19] = [
     summaries::ALL,
     try_cast::ALL,
 ];
-const FIRST_SPECIAL: usize = 12;
+const FIRST_SPECIAL: usize = 16;
 
 /// The lists that SQL can call, and that builds below `ClusterVersion::V9` lack.
-const SINCE_VERSION_9: &[&[Builtin]] = &[periods::ALL];
+const SINCE_VERSION_9: &[&[Builtin]] =
+    &[periods::ALL, number_picture::ALL, numerics::SCALES, picture::OF_INTERVALS, similarity::ALL];
 
 pub struct Builtin {
     /// Its name, and any other names, with spaces between them.

@@ -41,6 +41,20 @@ pub const ALL: &[Builtin] = &[
     fallible!("trunc", (x: Fixed, places: Int) -> Fixed, exact(x.cut(places, false))?).returning(cut_type),
 ];
 
+pub const SCALES: &[Builtin] = &[
+    total!("scale", (x: Numeric) -> Int, read(x).scale as i32),
+    total!("min_scale", (x: Numeric) -> Int, trimmed(read(x)).scale as i32),
+    total!("trim_scale", (x: Numeric) -> Numeric, trimmed(read(x))),
+];
+
+/// Without the zeros at the end of its fraction.
+fn trimmed(x: Long) -> Long {
+    let text = x.to_string();
+    let zeros = text.bytes().rev().take(x.scale).take_while(|&digit| digit == b'0').count();
+    let scale = x.scale - zeros;
+    x.into_scale(scale)
+}
+
 fn read(bytes: &[u8]) -> Long {
     Long::read(bytes)
 }

@@ -12,6 +12,7 @@ use super::{
     Builtin, fallible,
     kinds::*,
     like::{self, like, like_in_any_case},
+    lookaround::OPENINGS,
     matcher::{parse, too_complex},
     regex::Regex,
     text::split,
@@ -161,6 +162,8 @@ pub fn translate(pattern: &str, options: Options, most_bytes: usize) -> Result<S
     let (mut out, mut rest) = (String::new(), pattern);
     // Where the open bracket's members begin: a `]` right there is one of them.
     let mut brackets: Option<usize> = None;
+    // For each open group, whether it is a lookaround, and whether it is one or lies inside one.
+    let mut groups: Vec<(bool, bool)> = Vec::new();
     while let Some(c) = rest.chars().next() {
         rest = &rest[c.len_utf8()..];
         if brackets.is_none() {
@@ -218,8 +221,25 @@ pub fn translate(pattern: &str, options: Options, most_bytes: usize) -> Result<S
             }
             ('[' | ']' | '^' | ':' | '&' | '~', Some(_)) => out.extend(['\\', c]),
             ('{', None) if !rest.starts_with(|next: char| next.is_ascii_digit()) => out.push_str("\\{"),
+            ('(', None) if let Some((written, opening)) = OPENINGS.iter().find(|it| rest.starts_with(it.0)) => {
+                rest = &rest[written.len()..];
+                out.push_str(opening);
+                groups.push((true, true));
+            }
             ('(', None) if rest.starts_with('?') && !rest.starts_with("?:") => {
-                return Err(Error::unsupported("a regular expression with lookaround or embedded options"));
+                return Err(Error::unsupported("a regular expression with embedded options"));
+            }
+            ('(', None) => {
+                // No group within a lookaround captures.
+                let is_within = groups.last().is_some_and(|group| group.1);
+                out.push_str(if is_within && !rest.starts_with('?') { "(?:" } else { "(" });
+                groups.push((false, is_within));
+            }
+            (')', None) => {
+                if groups.pop().is_some_and(|group| group.0) && starts_quantifier(rest) {
+                    return Err(invalid_regex("quantifier operand invalid"));
+                }
+                out.push(c);
             }
             (_, None) if options.cases(c) != [c; 2] => push_cases(options.cases(c), &mut out),
             _ => out.push(c),
@@ -284,7 +304,6 @@ fn character_code(rest: &mut &str) -> Result<char> {
 
 /// Refuses what the library allows and PostgreSQL does not: a quantifier on a quantifier, and a count above 255.
 fn check_quantifier(c: char, after: &str) -> Result<()> {
-    let is_bound = |text: &str| text.starts_with(|first: char| first.is_ascii_digit());
     let after = match c {
         '*' | '+' | '?' => after,
         '{' if is_bound(after) => {
@@ -297,10 +316,18 @@ fn check_quantifier(c: char, after: &str) -> Result<()> {
         _ => return Ok(()),
     };
     let after = after.strip_prefix('?').unwrap_or(after);
-    if after.starts_with(['*', '+', '?']) || after.strip_prefix('{').is_some_and(is_bound) {
+    if starts_quantifier(after) {
         return Err(invalid_regex("quantifier operand invalid"));
     }
     Ok(())
+}
+
+fn starts_quantifier(text: &str) -> bool {
+    text.starts_with(['*', '+', '?']) || text.strip_prefix('{').is_some_and(is_bound)
+}
+
+fn is_bound(after_brace: &str) -> bool {
+    after_brace.starts_with(|first: char| first.is_ascii_digit())
 }
 
 fn translate_escape(c: char) -> Result<String> {

@@ -7,6 +7,7 @@ use super::{Builtin, fallible, kinds::*, seeing_nulls};
 use crate::{
     TimeZone,
     calendar::{self, SECOND_MICROS, Unit, midnight},
+    infinity::is_infinite,
 };
 
 #[rustfmt::skip]
@@ -28,6 +29,9 @@ pub const ALL: &[Builtin] = &[
 
 /// How often a new unit begins between two times. As in DuckDB, weeks are whole spans of seven days instead.
 fn boundaries((name, unit): (&str, Option<Unit>), times: [i64; 2], zone: TimeZone) -> Result<Option<i64>> {
+    if times.into_iter().any(is_infinite) {
+        return Ok(None);
+    }
     let number = |time: i64| {
         let local = zone.to_local(time);
         let (day, date) = (calendar::day_of(local), || calendar::date(calendar::day_of(local)));

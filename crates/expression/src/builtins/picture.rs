@@ -1,33 +1,42 @@
-//! `to_char`, `to_date` and `to_timestamp` with the common template patterns. Any other pattern is refused.
+//! Templates for times, and `to_char` with them. A pattern that we lack is refused.
 
 use chrono::Datelike;
-use model::{Error, Result};
+use model::{Error, Result, SqlState};
 
-use super::{Builtin, fallible, kinds::*, read_time::read_time};
+use super::{
+    Builtin, fallible,
+    kinds::*,
+    number_picture::{roman, write_exact},
+    read_time::read_time,
+};
 use crate::{
-    Long,
+    Long, TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, MONTHS, Offset, SECOND_MICROS, WEEKDAYS},
+    infinity::is_infinite,
 };
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
-    fallible!("to_char", (time: Timestamp, template: Text) -> Text, write_time(time, 0, template)?),
+    fallible!("to_char", (time: Timestamp, template: Text) -> Text, write_time(time, None, template)?),
     fallible!("to_char", (time: Instant, template: Text, zone: Zone) -> Text,
-        write_time(zone.to_local(time), zone.east_seconds(time), template)?),
+        write_time(time, Some(zone), template)?),
     fallible!("to_char", (time: Time, template: Text) -> Text, write_time_of_day(time, template)?),
-    fallible!("to_char", (number: Int, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
-    fallible!("to_char", (number: Big, template: Text) -> Text, write_number(Long::new(number, 0), template)?),
-    fallible!("to_char", (number: Numeric, template: Text) -> Text, write_number(Long::read(number), template)?),
+    fallible!("to_char", (number: Int, template: Text) -> Text, write_exact(Long::new(number, 0), template)?),
+    fallible!("to_char", (number: Big, template: Text) -> Text, write_exact(Long::new(number, 0), template)?),
+    fallible!("to_char", (number: Numeric, template: Text) -> Text, write_exact(Long::read(number), template)?),
     fallible!("to_date", (text: Text, template: Text) -> Date, calendar::day_of(read_time(text, template)?)),
     fallible!("to_timestamp", (text: Text, template: Text, zone: Zone) -> Instant, zone.to_instant(read_time(text, template)?)),
 ];
+
+pub const OF_INTERVALS: &[Builtin] =
+    &[fallible!("to_char", (span: Interval, template: Text) -> Text, write_interval(span, template)?)];
 
 /// All of PostgreSQL's patterns, so that none is mistaken for plain text. A longer one comes before its prefixes.
 #[rustfmt::skip]
 const PATTERNS: &[&str] = &[
     "A.D.", "A.M.", "AD", "AM", "B.C.", "BC", "CC", "DAY", "DDD", "DD", "DY", "D", "FF1", "FF2", "FF3", "FF4", "FF5",
     "FF6", "FM", "FX", "HH24", "HH12", "HH", "IDDD", "ID", "IW", "IYYY", "IYY", "IY", "I", "J", "MI", "MM", "MONTH",
-    "MON", "MS", "OF", "P.M.", "PM", "Q", "RM", "SSSSS", "SSSS", "SS", "TM", "TZH", "TZM", "TZ", "US", "WW", "W",
+    "MON", "MS", "OF", "P.M.", "PM", "Q", "RM", "SSSSS", "SSSS", "SS", "TZH", "TZM", "TZ", "US", "WW", "W",
     "Y,YYY", "YYYY", "YYY", "YY", "Y",
 ];
 
@@ -36,8 +45,9 @@ pub enum Token<'a> {
     Separator(char),
     /// Any other character that stands for itself.
     Literal(char),
-    /// `written` has the case that a name should take. `fill` is turned off by the prefix FM.
-    Pattern { name: &'static str, written: &'a str, fill: bool },
+    /// `written` has the case that a name should take. `fill` is turned off by the prefix FM, and for a name by
+    /// TM. `suffix` is `TH`, `th`, `SP` or empty.
+    Pattern { name: &'static str, written: &'a str, fill: bool, suffix: &'static str },
 }
 
 /// The parts of a template for times.
@@ -60,8 +70,11 @@ impl<'a> Tokens<'a> {
                 if fill && let Some(rest) = self.rest.strip_prefix("FM").or(self.rest.strip_prefix("fm")) {
                     (self.rest, fill) = (rest, false);
                 }
-                if let Some((name, written)) = self.pattern()? {
-                    return Ok(Some(Token::Pattern { name, written, fill }));
+                let translated = self.rest.strip_prefix("TM").or(self.rest.strip_prefix("tm")).filter(|_| fill);
+                self.rest = translated.unwrap_or(self.rest);
+                if let Some((name, written, suffix)) = self.pattern() {
+                    let fill = fill && !(translated.is_some() && matches!(name, "DAY" | "MONTH"));
+                    return Ok(Some(Token::Pattern { name, written, fill, suffix }));
                 }
             }
             let c = match self.character() {
@@ -82,7 +95,7 @@ impl<'a> Tokens<'a> {
     }
 
     /// A pattern is in capitals or in small letters. One for a name may also have only its first letter in capitals.
-    fn pattern(&mut self) -> Result<Option<(&'static str, &'a str)>> {
+    fn pattern(&mut self) -> Option<(&'static str, &'a str, &'static str)> {
         let starts = |name: &str| {
             let is_word = matches!(name, "DAY" | "DY" | "MONTH" | "MON");
             self.rest.get(..name.len()).is_some_and(|start| {
@@ -91,15 +104,11 @@ impl<'a> Tokens<'a> {
             })
         };
         let is_letter = self.rest.starts_with(|c: char| c.is_ascii_alphabetic());
-        let Some(&name) = is_letter.then(|| PATTERNS.iter().find(|name| starts(name))).flatten() else {
-            return Ok(None);
-        };
+        let &name = is_letter.then(|| PATTERNS.iter().find(|name| starts(name)))??;
         let (written, after) = self.rest.split_at(name.len());
-        self.rest = after;
-        match ["TH", "th", "SP"].into_iter().find(|suffix| after.starts_with(suffix)) {
-            Some(suffix) => Err(lacking(suffix)),
-            None => Ok(Some((name, written))),
-        }
+        let suffix = ["TH", "th", "SP"].into_iter().find(|suffix| after.starts_with(suffix)).unwrap_or("");
+        self.rest = &after[suffix.len()..];
+        Some((name, written, suffix))
     }
 }
 
@@ -119,35 +128,33 @@ fn write_time_of_day(micros: i64, template: &str) -> Result<Option<String>> {
     let mut tokens = Tokens::new(template);
     while let Some(token) = tokens.read()? {
         if let Token::Pattern { name, written, .. } = token
-            && !["HH", "MI", "SS", "MS", "US", "AM", "PM"].iter().any(|start| name.starts_with(start))
+            && !["HH", "MI", "SS", "MS", "US", "FF", "FX", "AM", "PM", "A.M.", "P.M."]
+                .iter()
+                .any(|start| name.starts_with(start))
         {
             return Err(lacking(written).with_detail("A time of day has no date."));
         }
     }
-    write_fields(0, micros, 0, template)
+    write_fields(0, micros, None, template)
 }
 
-fn write_time(local: i64, east_seconds: i32, template: &str) -> Result<Option<String>> {
-    write_fields(calendar::day_of(local), local.rem_euclid(DAY_MICROS), east_seconds, template)
+/// With a zone, `time` is an instant.
+fn write_time(time: i64, zone: Option<TimeZone>, template: &str) -> Result<Option<String>> {
+    if is_infinite(time) {
+        return Ok(None);
+    }
+    let local = zone.unwrap_or_default().to_local(time);
+    write_fields(calendar::day_of(local), local.rem_euclid(DAY_MICROS), zone.map(|zone| (zone, time)), template)
 }
 
 /// `micros` count from midnight, and for a time of day may be 24 hours.
-fn write_fields(days: i32, micros: i64, east_seconds: i32, template: &str) -> Result<Option<String>> {
-    if template.is_empty() {
-        return Ok(None);
-    }
+fn write_fields(days: i32, micros: i64, instant: Option<(TimeZone, i64)>, template: &str) -> Result<Option<String>> {
+    let east_seconds = instant.map_or(0, |(zone, instant)| zone.east_seconds(instant));
     let date = calendar::date(days);
     let year = i64::from(calendar::named_year(date.year()).abs());
     let (month, weekday) = (MONTHS[date.month0() as usize], WEEKDAYS[date.weekday().num_days_from_sunday() as usize]);
-    let (mut out, mut tokens) = (String::new(), Tokens::new(template));
-    while let Some(token) = tokens.read()? {
-        let (name, written, fill) = match token {
-            Token::Separator(c) | Token::Literal(c) => {
-                out.push(c);
-                continue;
-            }
-            Token::Pattern { name, written, fill } => (name, written, fill),
-        };
+    let iso_year = || i64::from(calendar::named_year(date.iso_week().year()).abs());
+    write_each(template, |name, written, fill| {
         let number = |value: i64, width: usize| format!("{value:00$}", if fill { width } else { 0 });
         let word = |word: &str, width: usize| {
             let padded = format!("{word:0$}", if fill { width } else { 0 });
@@ -157,10 +164,17 @@ fn write_fields(days: i32, micros: i64, east_seconds: i32, template: &str) -> Re
                 _ => padded,
             }
         };
-        out += &match name {
+        Ok(match name {
             "YYYY" => number(year, 4),
             "YYY" | "YY" | "Y" => number(year % 10_i64.pow(name.len() as u32), name.len()),
-            "IYYY" => number(calendar::named_year(date.iso_week().year()).abs().into(), 4),
+            "IYYY" => number(iso_year(), 4),
+            "IYY" | "IY" | "I" => number(iso_year() % 10_i64.pow(name.len() as u32), name.len()),
+            "Y,YYY" => format!("{},{:03}", year / 1000, year % 1000),
+            "CC" if date.year() > 0 => number((year + 99) / 100, 2),
+            "CC" => number(-((year + 99) / 100), 3),
+            "J" => (i64::from(days) + super::fields::JULIAN_DAY_OF_1970).to_string(),
+            "RM" => word(&roman(date.month().into()), 4),
+            "IDDD" => number((date.iso_week().week0() * 7 + date.weekday().number_from_monday()).into(), 3),
             "Q" => number(date.quarter().into(), 1),
             "MM" => number(date.month().into(), 2),
             "MONTH" => word(month, 9),
@@ -179,58 +193,82 @@ fn write_fields(days: i32, micros: i64, east_seconds: i32, template: &str) -> Re
             "MI" => number(micros / MINUTE_MICROS % 60, 2),
             "SS" => number(micros / SECOND_MICROS % 60, 2),
             "SSSS" | "SSSSS" => number(micros / SECOND_MICROS, 1),
-            "MS" => format!("{:03}", micros % SECOND_MICROS / 1000),
-            "US" => format!("{:06}", micros % SECOND_MICROS),
             "AM" | "PM" => word(if micros % DAY_MICROS < 12 * HOUR_MICROS { "AM" } else { "PM" }, 2),
             "AD" | "BC" => word(if date.year() > 0 { "AD" } else { "BC" }, 2),
+            "A.M." | "P.M." => word(if micros % DAY_MICROS < 12 * HOUR_MICROS { "A.M." } else { "P.M." }, 4),
+            "A.D." | "B.C." => word(if date.year() > 0 { "A.D." } else { "B.C." }, 4),
             "OF" if fill => Offset(east_seconds / 60 * 60).to_string(),
-            _ => return Err(lacking(written)),
-        };
-    }
-    Ok(Some(out))
+            "TZH" => format!("{}{:02}", if east_seconds < 0 { '-' } else { '+' }, east_seconds.abs() / 3600),
+            "TZM" => format!("{:02}", east_seconds.abs() / 60 % 60),
+            "TZ" => match instant.map_or(Some(String::new()), |(zone, instant)| zone.abbreviation(instant)) {
+                Some(abbreviation) if written == name => abbreviation,
+                Some(abbreviation) => abbreviation.to_ascii_lowercase(),
+                None => return Err(lacking(written).with_detail("The time zone is a fixed offset.")),
+            },
+            "FX" => String::new(),
+            _ => fraction(name, micros).ok_or_else(|| lacking(written))?,
+        })
+    })
 }
 
-/// Digits (`9`, `0`), a point (`.`, `D`) and group separators (`,`, `G`), after an optional `FM`.
-fn write_number(number: Long, template: &str) -> Result<String> {
-    let (body, fill) = template.strip_prefix("FM").map_or((template, true), |body| (body, false));
-    let (whole, fraction) = body.split_once(['.', 'D']).map_or((body, None), |(whole, rest)| (whole, Some(rest)));
-    let places = fraction.unwrap_or_default();
-    if !whole.starts_with(['9', '0'])
-        || !whole.ends_with(['9', '0'])
-        || whole.contains(|c| !"90,G".contains(c))
-        || places.contains(|c| !"90".contains(c))
-    {
-        return Err(lacking(template));
-    }
-    let rounded = if places.len() < number.scale { number.into_scale(places.len()) } else { number };
-    let text = rounded.abs().to_string();
-    let (digits, decimals) = text.split_once('.').unwrap_or((&text, ""));
-    let sign = if rounded.is_negative() {
-        "-"
-    } else if fill {
-        " "
-    } else {
-        ""
+/// The fields that a span of time has. A negative one has its sign before its digits.
+fn write_interval(span: calendar::Interval, template: &str) -> Result<Option<String>> {
+    let (months, days, micros) = span.parts();
+    let hours = micros / HOUR_MICROS;
+    write_each(template, |name, written, fill| {
+        let number = |value: i64, width| format!("{value:00$}", if fill { width + usize::from(value < 0) } else { 0 });
+        Ok(match name {
+            "YYYY" => number(months / 12, 4),
+            "MM" => number(months % 12, 2),
+            "DD" => format!("{days:00$}", if fill { 2 } else { 0 }),
+            "HH24" => number(hours, 2),
+            "HH12" | "HH" if hours >= 0 => number((hours + 11) % 12 + 1, 2),
+            "MI" => number(micros / MINUTE_MICROS % 60, 2),
+            "SS" => number(micros / SECOND_MICROS % 60, 2),
+            "SSSS" | "SSSSS" => (micros / SECOND_MICROS).to_string(),
+            _ => fraction(name, micros).ok_or_else(|| lacking(written).with_detail("The value is an interval."))?,
+        })
+    })
+}
+
+/// The digits of the second's fraction, if `name` asks for some.
+fn fraction(name: &str, micros: i64) -> Option<String> {
+    let digits: usize = match name {
+        "MS" => 3,
+        "US" => 6,
+        _ => name.strip_prefix("FF")?.parse().ok()?,
     };
-    let slots = whole.matches(['9', '0']).count();
-    if digits.len() > slots {
-        return Ok(format!("{sign}{}", body.replace(['9', '0'], "#").replace('D', ".").replace('G', ",")));
-    }
-    let mut decimals = [decimals, &"0".repeat(places.len() - decimals.len())].concat();
-    let least_places = if fill { places.len() } else { places.rfind('0').map_or(0, |at| at + 1) };
-    decimals.truncate(decimals.trim_end_matches('0').len().max(least_places));
-    // A lone zero before the point is left out, if any digit follows the point.
-    let digits = if digits == "0" && !decimals.is_empty() { "" } else { digits };
-    let least_digits = whole.find('0').map_or(0, |at| whole[at..].matches(['9', '0']).count());
-    let digits = "0".repeat(least_digits.saturating_sub(digits.len())) + digits;
-    let (mut remaining, mut shown) = (digits.chars().rev().peekable(), Vec::new());
-    for slot in whole.chars().rev() {
-        if remaining.peek().is_some() {
-            shown.extend(if slot.is_ascii_digit() { remaining.next() } else { Some(',') });
+    Some(format!("{:0digits$}", micros % SECOND_MICROS / 10_i64.pow(6 - digits as u32)))
+}
+
+/// `write` is given each pattern's name, how it is written, and whether it is padded.
+fn write_each(template: &str, write: impl Fn(&str, &str, bool) -> Result<String>) -> Result<Option<String>> {
+    let (mut out, mut tokens) = (String::new(), Tokens::new(template));
+    while let Some(token) = tokens.read()? {
+        match token {
+            Token::Separator(c) | Token::Literal(c) => out.push(c),
+            Token::Pattern { name, written, fill, suffix } => {
+                let field = write(name, written, fill)?;
+                out += &field;
+                let is_number = field.ends_with(|c: char| c.is_ascii_digit()) && !name.starts_with(['O', 'T']);
+                if is_number && suffix.eq_ignore_ascii_case("th") {
+                    out += &ordinal_suffix(&field, suffix == "TH")?;
+                }
+            }
         }
     }
-    let signed: String = sign.chars().chain(shown.into_iter().rev()).collect();
-    let point = if fraction.is_some_and(|places| !places.is_empty()) { "." } else { "" };
-    let padding = " ".repeat(if fill { whole.len() + 1 - signed.len() } else { 0 });
-    Ok([&padding, &signed, point, &decimals].concat())
+    Ok((!template.is_empty()).then_some(out))
+}
+
+/// What follows `number` to make it an ordinal in English.
+pub fn ordinal_suffix(number: &str, is_upper: bool) -> Result<String> {
+    let suffix = match number.as_bytes() {
+        [.., b'1', b'0'..=b'9'] => "th",
+        [.., b'1'] => "st",
+        [.., b'2'] => "nd",
+        [.., b'3'] => "rd",
+        [.., b'0'..=b'9'] => "th",
+        _ => return Err(Error::new(SqlState::INVALID_TEXT, format!("\"{number}\" is not a number"))),
+    };
+    Ok(if is_upper { suffix.to_ascii_uppercase() } else { suffix.into() })
 }

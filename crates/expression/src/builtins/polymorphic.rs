@@ -22,6 +22,7 @@ use crate::{
     CoMoments, ColumnWriter, LongPowerSums, Moments, PowerSums, TimeZone, calendar,
     comoments::STATISTICS,
     decimal::{self, Decimal, MAX_DIGITS},
+    infinity::is_infinite,
     run::{self, Call},
     typing::is_text,
 };
@@ -141,7 +142,7 @@ fn cast_in_zone(call: &Call) -> Result<ArrayRef> {
     let (array, from, zone) = (&call.args[0], call.types[0], Input::<Zone>::new(&call.args[1]).get(0));
     let shifted = |array: &ArrayRef, ty: Type, shift: fn(TimeZone, i64) -> i64| -> ArrayRef {
         let times = array.as_primitive::<TimestampMicrosecondType>();
-        let shift = |time| calendar::clamped_timestamp(shift(zone, time));
+        let shift = |time| if is_infinite(time) { time } else { calendar::clamped_timestamp(shift(zone, time)) };
         Arc::new(times.unary::<_, TimestampMicrosecondType>(shift).with_data_type(ty.arrow()))
     };
     match call.ty {

@@ -18,9 +18,14 @@ const MOST_BYTES: usize = 4 << 20;
 /// How many states are visited between two checks of whether the statement must stop.
 const STEPS_PER_CHECK: usize = 1 << 16;
 
+/// From this byte on, which UTF-8 never has, each stands for one of `lookaround`'s constraints.
+pub const FIRST_MARK: u8 = 0xf5;
+
 /// Some of the byte offsets from the start of a span to its end, both included.
+#[derive(Clone)]
 pub struct Places {
     span: Range<usize>,
+    /// Empty for all places.
     bits: Vec<u64>,
 }
 
@@ -35,6 +40,20 @@ impl Places {
         places
     }
 
+    /// It serves only as the places where something may end.
+    pub fn all_of(text: &str) -> Self {
+        Self { span: 0..text.len(), bits: Vec::new() }
+    }
+
+    pub fn negated(mut self) -> Self {
+        self.bits.iter_mut().for_each(|word| *word = !*word);
+        self
+    }
+
+    pub fn first_from(&self, at: usize) -> Option<usize> {
+        (at..=self.span.end).find(|&at| self.has(at))
+    }
+
     pub fn with(mut self, other: &Self) -> Self {
         self.bits.iter_mut().zip(&other.bits).for_each(|(own, more)| *own |= more);
         self
@@ -45,7 +64,7 @@ impl Places {
     }
 
     fn has(&self, at: usize) -> bool {
-        self.bits[(at - self.span.start) / 64] & 1 << ((at - self.span.start) % 64) != 0
+        self.bits.is_empty() || self.bits[(at - self.span.start) / 64] & 1 << ((at - self.span.start) % 64) != 0
     }
 }
 
@@ -79,12 +98,38 @@ impl Automata {
         let (nfa, mut starts) = (&self.parts[part][1], Places::none(&ends.span));
         self.run.pending.clear();
         for at in (ends.span.start..=ends.span.end).rev() {
-            self.run.pending.extend(ends.has(at).then(|| nfa.start_anchored()));
+            self.run.pending.extend((ends.has(at) && text.is_char_boundary(at)).then(|| nfa.start_anchored()));
             if self.run.step(nfa, text, at, at.checked_sub(1))? {
                 starts.insert(at);
             }
         }
         Ok(starts)
+    }
+
+    /// The places up to which `part` matches from anywhere.
+    pub fn ends(&mut self, part: usize, text: &str) -> Result<Places> {
+        let (nfa, mut ends) = (&self.parts[part][0], Places::none(&(0..text.len())));
+        self.run.pending.clear();
+        for at in 0..=text.len() {
+            self.run.pending.extend(text.is_char_boundary(at).then(|| nfa.start_anchored()));
+            if self.run.step(nfa, text, at, Some(at))? {
+                ends.insert(at);
+            }
+        }
+        Ok(ends)
+    }
+
+    /// For each mark in order, where its constraint holds in the text that is being searched.
+    pub fn constraints(&self) -> &[Places] {
+        &self.run.constraints
+    }
+
+    pub fn set_constraints(&mut self, constraints: Vec<Places>) {
+        self.run.constraints = constraints;
+    }
+
+    pub fn add_constraint(&mut self, holds: Places) {
+        self.run.constraints.push(holds);
     }
 
     /// The last, or the first, of the `allowed` places from `least` on up to which `part` matches from `start`.
@@ -121,6 +166,7 @@ struct Run {
     seen: Vec<u64>,
     steps: u64,
     unchecked_steps: usize,
+    constraints: Vec<Places>,
 }
 
 impl Run {
@@ -134,11 +180,9 @@ impl Run {
                 continue;
             }
             match nfa.state(id) {
-                State::ByteRange { trans } => {
-                    self.next.extend(byte.filter(|&it| trans.matches_byte(it)).map(|_| trans.next))
-                }
-                State::Sparse(all) => self.next.extend(byte.and_then(|byte| all.matches_byte(byte))),
-                State::Dense(all) => self.next.extend(byte.and_then(|byte| all.matches_byte(byte))),
+                State::ByteRange { trans } => self.follow(byte, at, |it| trans.matches_byte(it).then_some(trans.next)),
+                State::Sparse(all) => self.follow(byte, at, |it| all.matches_byte(it)),
+                State::Dense(all) => self.follow(byte, at, |it| all.matches_byte(it)),
                 State::Look { look, next } => {
                     let look = if nfa.is_reverse() { look.reversed() } else { *look };
                     self.pending.extend(nfa.look_matcher().matches(look, text.as_bytes(), at).then_some(*next));
@@ -157,5 +201,14 @@ impl Run {
             memory::check()?;
         }
         Ok(matches)
+    }
+
+    /// A mark whose constraint holds is passed without moving.
+    #[inline]
+    fn follow(&mut self, byte: Option<u8>, at: usize, after: impl Fn(u8) -> Option<StateID>) {
+        self.next.extend(byte.and_then(&after));
+        for (holds, mark) in self.constraints.iter().zip(FIRST_MARK..=u8::MAX) {
+            self.pending.extend(after(mark).filter(|_| holds.has(at)));
+        }
     }
 }

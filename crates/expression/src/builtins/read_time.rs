@@ -41,6 +41,7 @@ pub fn read_time(text: &str, template: &str) -> Result<i64> {
             },
             Token::Literal(_) if surplus > 0 => surplus -= 1,
             Token::Literal(_) => rest = super::text::split(rest, 1).1,
+            Token::Pattern { suffix, .. } if !suffix.is_empty() => return Err(lacking(suffix)),
             Token::Pattern { name, fill, .. } => {
                 let is_crowded = match tokens.clone().read()? {
                     Some(Token::Pattern { name: next, .. }) => !WORDS.contains(&next),

@@ -116,14 +116,16 @@ impl Regex {
         if !is_plain && self.recoded.is_none() {
             self.recoded = Some(self.recode()?);
         }
-        Ok(match &mut self.recoded {
+        let search = match &mut self.recoded {
             Some(Some(recoded)) if !is_plain => {
                 let Recoded { alphabet, matcher, text: recoded } = &mut **recoded;
                 alphabet.text(text, recoded)?;
                 Search { matcher, text: recoded, recoding: Some((alphabet, text)), place: [0, 0] }
             }
             _ => Search { matcher: &mut self.plain, text, recoding: None, place: [0, 0] },
-        })
+        };
+        search.matcher.forget_text();
+        Ok(search)
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use super::{Builtin, kinds::*, total};
 use crate::{
     DistinctSketch, QuantileSketch, Sketch,
     array::{Decoder, Draft, Encoder, Item, items},
+    infinity::is_infinite,
     run::{self, Call},
 };
 
@@ -22,7 +23,8 @@ pub const ALL: &[Builtin] = &[
     total!("count_from_sketch", (sketch: Bytea) -> Big, DistinctSketch::from_bytes(sketch).estimate()),
     total!("quantile_from_sketch", (sketch: Bytea, fraction: Double) -> Double,
         QuantileSketch::from_bytes(sketch).quantile(fraction)),
-    total!("time_midpoint", (low: Timestamp, high: Timestamp) -> Timestamp, low.midpoint(high)),
+    total!("time_midpoint", (low: Timestamp, high: Timestamp) -> Timestamp,
+        [low, high].into_iter().find(|&end| is_infinite(end)).unwrap_or(low.midpoint(high))),
     // The greatest bigints are rounded to a double that is beyond them, which a cast would refuse.
     total!("nearest_bigint", (value: Double) -> Big, value.round() as i64),
 ];

@@ -8,15 +8,16 @@ use super::{Builtin, fallible, kinds::*, total};
 use crate::{
     TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, YEAR_2000_MICROS, add, checked_date, midnight},
+    infinity::{self, is_infinite, is_infinite_date},
     run::Fault,
 };
 
 #[rustfmt::skip]
 pub const ALL: &[Builtin] = &[
-    fallible!("+", (date: Date, days: Int) -> Date, checked_date(i64::from(date) + i64::from(days))?),
-    fallible!("+", (days: Int, date: Date) -> Date, checked_date(i64::from(date) + i64::from(days))?),
-    fallible!("-", (date: Date, days: Int) -> Date, checked_date(i64::from(date) - i64::from(days))?),
-    total!("-", (a: Date, b: Date) -> Int, a - b),
+    fallible!("+", (date: Date, days: Int) -> Date, days_later(date, days.into())?),
+    fallible!("+", (days: Int, date: Date) -> Date, days_later(date, days.into())?),
+    fallible!("-", (date: Date, days: Int) -> Date, days_later(date, -i64::from(days))?),
+    fallible!("-", (a: Date, b: Date) -> Int, days_between(a, b)?),
     fallible!("+", (date: Date, by: Interval) -> Timestamp, add(midnight(date), by, utc())?),
     fallible!("+", (by: Interval, date: Date) -> Timestamp, add(midnight(date), by, utc())?),
     fallible!("-", (date: Date, by: Interval) -> Timestamp, add(midnight(date), by.negated()?, utc())?),
@@ -26,16 +27,16 @@ pub const ALL: &[Builtin] = &[
     fallible!("+", (time: Instant, by: Interval, zone: Zone) -> Instant, add(time, by, zone)?),
     fallible!("+", (by: Interval, time: Instant, zone: Zone) -> Instant, add(time, by, zone)?),
     fallible!("-", (time: Instant, by: Interval, zone: Zone) -> Instant, add(time, by.negated()?, zone)?),
-    total!("-", (a: Timestamp, b: Timestamp) -> Interval, difference(a, b)?),
-    total!("-", (a: Instant, b: Instant) -> Interval, difference(a, b)?),
-    total!("age", (a: Timestamp, b: Timestamp) -> Interval, calendar::age(a, b)?),
-    total!("age", (a: Instant, b: Instant, zone: Zone) -> Interval, match (zone.to_local(a), zone.to_local(b)) {
+    fallible!("-", (a: Timestamp, b: Timestamp) -> Interval, difference(a, b)?),
+    fallible!("-", (a: Instant, b: Instant) -> Interval, difference(a, b)?),
+    fallible!("age", (a: Timestamp, b: Timestamp) -> Interval, calendar::age(a, b)?),
+    fallible!("age", (a: Instant, b: Instant, zone: Zone) -> Interval, match (zone.to_local(a), zone.to_local(b)) {
         (first, second) if a < b => calendar::time_since(second, first)?.negated()?,
         (first, second) => calendar::time_since(first, second)?,
     }),
 
-    fallible!("+", (date: Date, time: Time) -> Timestamp, midnight(date) + time),
-    fallible!("+", (time: Time, date: Date) -> Timestamp, midnight(date) + time),
+    fallible!("+", (date: Date, time: Time) -> Timestamp, at_time(date, time)),
+    fallible!("+", (time: Time, date: Date) -> Timestamp, at_time(date, time)),
     total!("+", (time: Time, by: Interval) -> Time, (time + by.micros).rem_euclid(DAY_MICROS)),
     total!("+", (by: Interval, time: Time) -> Time, (time + by.micros).rem_euclid(DAY_MICROS)),
     total!("-", (time: Time, by: Interval) -> Time, (time - by.micros).rem_euclid(DAY_MICROS)),
@@ -56,7 +57,7 @@ pub const ALL: &[Builtin] = &[
     fallible!("timezone", (zone: ZoneName, time: Timestamp) -> Instant, named(zone)?.to_instant(time)).failing(zone_can_fail),
     total!("date", (time: Timestamp) -> Date, calendar::day_of(time)),
     total!("date", (time: Instant, zone: Zone) -> Date, calendar::day_of(zone.to_local(time))),
-    total!("isfinite", (_time: Instant) -> Bool, true),
+    total!("isfinite", (time: Instant) -> Bool, !is_infinite(time)),
     fallible!("to_timestamp", (seconds: Double) -> Instant, from_epoch(seconds)?),
     fallible!("make_date", (year: Int, month: Int, day: Int) -> Date, make_date(year, month, day)?),
     fallible!("make_timestamp", (year: Int, month: Int, day: Int, hour: Int, minute: Int, second: Double) -> Timestamp,
@@ -80,7 +81,29 @@ fn zone_can_fail(args: &[Expr]) -> bool {
     !matches!(&args[0], Expr::Literal(model::Value::Text(name), _) if TimeZone::in_value(name).is_some())
 }
 
+#[inline]
+fn days_later(date: i32, days: i64) -> Result<i32> {
+    if is_infinite_date(date) { Ok(date) } else { checked_date(i64::from(date) + days) }
+}
+
+#[inline]
+fn days_between(a: i32, b: i32) -> Result<i32> {
+    if is_infinite_date(a) || is_infinite_date(b) { Err(cannot_subtract("dates")) } else { Ok(a - b) }
+}
+
+fn at_time(date: i32, time: i64) -> i64 {
+    midnight(date) + if is_infinite_date(date) { 0 } else { time }
+}
+
+#[cold]
+fn cannot_subtract(what: &str) -> Error {
+    Error::new(SqlState::DATETIME_OVERFLOW, format!("cannot subtract infinite {what}"))
+}
+
 fn difference(a: i64, b: i64) -> Result<calendar::Interval> {
+    if is_infinite(a) || is_infinite(b) {
+        return Err(cannot_subtract("timestamps"));
+    }
     calendar::Interval::new(0, (a - b) / DAY_MICROS, (a - b) % DAY_MICROS)
 }
 
@@ -96,7 +119,9 @@ fn divided(interval: calendar::Interval, divisor: f64) -> Result<calendar::Inter
 fn from_epoch(seconds: f64) -> Result<i64> {
     if seconds.is_finite() {
         let since_2000 = seconds - (YEAR_2000_MICROS / calendar::SECOND_MICROS) as f64;
-        Ok(((since_2000 * 1e6).round_ties_even() as i64).saturating_add(YEAR_2000_MICROS))
+        calendar::checked_timestamp(((since_2000 * 1e6).round_ties_even() as i64).saturating_add(YEAR_2000_MICROS))
+    } else if seconds.is_infinite() {
+        infinity::timestamp(seconds < 0.0)
     } else {
         Err(calendar::out_of_range("timestamp"))
     }

@@ -174,14 +174,15 @@ impl ColumnBuilder {
             Values::Text(..) | Values::Char(..) | Values::Bpchar(..) => self.append_text(field)?,
             Values::Bytea(column) => column.append_value(field),
             Values::Time(column) => column.append_value(calendar::checked_time(i64::from_be_bytes(exactly(field)?))?),
-            Values::Date(column) => {
-                let days = i64::from(i32::from_be_bytes(exactly(field)?)) + i64::from(DAYS_FROM_1970_TO_2000);
-                column.append_value(calendar::checked_date(days)?);
-            }
+            Values::Date(column) => column.append_value(match i32::from_be_bytes(exactly(field)?) {
+                end @ (i32::MIN | i32::MAX) => crate::infinity::date(end < 0)?,
+                days => calendar::checked_date(i64::from(days) + i64::from(DAYS_FROM_1970_TO_2000))?,
+            }),
             Values::Timestamp(column) | Values::TimestampTz(column, _) => {
-                let micros = i64::from_be_bytes(exactly(field)?);
-                let micros = micros.saturating_add(calendar::midnight(DAYS_FROM_1970_TO_2000));
-                column.append_value(calendar::checked_timestamp(micros)?);
+                column.append_value(match i64::from_be_bytes(exactly(field)?) {
+                    end @ (i64::MIN | i64::MAX) => crate::infinity::timestamp(end < 0)?,
+                    micros => calendar::checked_timestamp(micros.saturating_add(calendar::YEAR_2000_MICROS))?,
+                });
             }
             Values::Interval(column) => {
                 let bits = i128::from_be_bytes(exactly(field)?);

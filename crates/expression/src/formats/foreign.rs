@@ -6,7 +6,7 @@ use arrow::{array::*, datatypes::*};
 use model::{Result, Type};
 
 use super::read_utf8;
-use crate::{TimeZone, calendar, decimal, run::from_text};
+use crate::{TimeZone, calendar, decimal, infinity, run::from_text};
 
 /// Checks an array that is in the Arrow form of `ty`, or is the text of long numerics. What lay under its NULLs is replaced by zeros.
 pub fn admit(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
@@ -20,8 +20,8 @@ pub fn admit(array: &ArrayRef, ty: Type) -> Result<ArrayRef> {
         }
         Type::LongNumeric => from_text(array, ty, TimeZone::default()),
         Type::Time => each::<Int64Type>(array, calendar::checked_time),
-        Type::Date => each::<Date32Type>(array, |days| calendar::checked_date(days.into())),
-        Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, calendar::checked_timestamp),
+        Type::Date => each::<Date32Type>(array, infinity::admitted_date),
+        Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, infinity::admitted_timestamp),
         Type::Text if array.as_string::<i32>().value_data().contains(&0) => {
             array.as_string::<i32>().iter().flatten().try_for_each(|text| read_utf8(text.as_bytes()).map(drop))?;
             Ok(array.clone())

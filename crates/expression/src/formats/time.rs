@@ -10,6 +10,7 @@ use super::{
 use crate::{
     TimeZone,
     calendar::{self, DAY_MICROS, HOUR_MICROS, MINUTE_MICROS, MONTHS, Offset, SECOND_MICROS, WEEKDAYS},
+    infinity::{self, is_infinite, is_infinite_date},
 };
 
 /// What a text says. Each type takes the parts that it needs.
@@ -33,11 +34,11 @@ impl Moment {
     }
 
     pub fn local(&self) -> Result<i64> {
-        calendar::checked_timestamp(calendar::midnight(self.days) + self.micros)
+        calendar::checked_or_infinite(calendar::midnight(self.days) + self.micros)
     }
 
     pub fn instant(&self, default_zone: TimeZone) -> Result<i64> {
-        calendar::checked_timestamp(self.zone.unwrap_or(default_zone).to_instant(self.local()?))
+        calendar::checked_or_infinite(self.zone.unwrap_or(default_zone).to_instant(self.local()?))
     }
 
     fn parse_slowly(field: &[u8], ty: Type) -> Result<Self> {
@@ -49,7 +50,10 @@ impl Moment {
                 Err(invalid(field, ty))
             }
             "epoch" => Ok(Self { zone: Some(TimeZone::default()), ..Self::default() }),
-            word @ ("infinity" | "-infinity" | "now" | "today" | "tomorrow" | "yesterday") => {
+            word @ ("infinity" | "-infinity") => {
+                Ok(Self { days: infinity::date(word != "infinity")?, ..Self::default() })
+            }
+            word @ ("now" | "today" | "tomorrow" | "yesterday") => {
                 Err(Error::unsupported(format_args!("\"{word}\" as a value of type {ty}")))
             }
             lower => free_form(lower, ty == Type::Time).map_err(|flaw| match flaw {
@@ -241,12 +245,18 @@ fn iso_offset(word: &str) -> Option<TimeZone> {
 }
 
 pub fn write_date(days: i32, out: &mut Vec<u8>) {
+    if is_infinite_date(days) {
+        return out.extend_from_slice(if days < 0 { b"-infinity" } else { b"infinity" });
+    }
     let era = write_day(days, out);
     out.extend_from_slice(era);
 }
 
 /// With a zone, it is an instant, which is shown on that zone's clock.
 pub fn write_timestamp(timestamp: i64, zone: Option<TimeZone>, out: &mut Vec<u8>) {
+    if is_infinite(timestamp) {
+        return write_date(calendar::day_of(timestamp), out);
+    }
     let local = zone.map_or(timestamp, |zone| zone.to_local(timestamp));
     let era = write_day(calendar::day_of(local), out);
     out.push(b' ');

@@ -12,6 +12,7 @@ use crate::{
     array::ArrayWriter,
     calendar::{self, Interval},
     decimal::Decimal,
+    infinity,
     json::{
         self,
         binary::{Binary, open},
@@ -150,10 +151,16 @@ impl ColumnWriter {
             Values::Text(column) => out.extend_from_slice(column.value(row).as_bytes()),
             Values::Char(..) | Values::Bpchar(_) => self.write_text(row, out),
             Values::Bytea(column) => out.extend_from_slice(column.value(row)),
-            Values::Date(column) => out.extend((column.value(row) - DAYS_FROM_1970_TO_2000).to_be_bytes()),
-            Values::Timestamp(column, _) => {
-                out.extend((column.value(row) - calendar::midnight(DAYS_FROM_1970_TO_2000)).to_be_bytes());
-            }
+            Values::Date(column) => out.extend(i32::to_be_bytes(match column.value(row) {
+                infinity::DAYS => i32::MAX,
+                days if days == -infinity::DAYS => i32::MIN,
+                days => days - DAYS_FROM_1970_TO_2000,
+            })),
+            Values::Timestamp(column, _) => out.extend(i64::to_be_bytes(match column.value(row) {
+                infinity::MICROS => i64::MAX,
+                micros if micros == -infinity::MICROS => i64::MIN,
+                micros => micros - calendar::YEAR_2000_MICROS,
+            })),
             Values::Interval(column) => {
                 let Interval { months, days, micros } = column.value(row).into();
                 out.extend(micros.to_be_bytes().into_iter().chain(days.to_be_bytes()).chain(months.to_be_bytes()));

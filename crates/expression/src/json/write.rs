@@ -81,7 +81,7 @@ fn write_scalar(writer: &ColumnWriter, row: usize, ty: Type, out: &mut Vec<u8>) 
             out.remove(quote);
             return;
         }
-        Timestamp | TimestampTz => {
+        Timestamp | TimestampTz if !out.ends_with(b"infinity") => {
             let time = quote + memchr::memchr(b' ', &out[quote..]).expect("a space follows the date");
             out[time] = b'T';
             let end = out.len() - if out.ends_with(b" BC") { 3 } else { 0 };

@@ -14,6 +14,7 @@ use crate::{
     calendar::{self, DAY_MICROS},
     decimal::{self, Decimal},
     formats::Written,
+    infinity::is_infinite,
     typing::numeric::holds,
     within_limit,
 };
@@ -47,7 +48,8 @@ pub fn cast(array: &ArrayRef, from: Type, to: Type) -> Result<ArrayRef> {
         (Date, Timestamp) => map::<Date32Type, TimestampMicrosecondType>(array, to, |day| Ok(calendar::midnight(day))),
         (Timestamp, Date) => map::<TimestampMicrosecondType, Date32Type>(array, to, |time| Ok(calendar::day_of(time))),
         (Timestamp, Time) => {
-            map::<TimestampMicrosecondType, Int64Type>(array, to, |time| Ok(time.rem_euclid(DAY_MICROS)))
+            let of_day = |time: i64| (!is_infinite(time)).then(|| time.rem_euclid(DAY_MICROS));
+            Ok(Arc::new(array.as_primitive::<TimestampMicrosecondType>().unary_opt::<_, Int64Type>(of_day)))
         }
         (Interval, Time) => map::<IntervalMonthDayNanoType, Int64Type>(array, to, |span| {
             Ok((span.nanoseconds / 1000).rem_euclid(DAY_MICROS))

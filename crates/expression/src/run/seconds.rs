@@ -5,7 +5,10 @@ use std::sync::Arc;
 use arrow::{array::*, datatypes::*};
 use model::{Temporal, Type};
 
-use crate::calendar::{self, YEAR_2000_MICROS};
+use crate::{
+    calendar::{self, YEAR_2000_MICROS},
+    infinity::is_infinite,
+};
 
 /// Rounds values of `ty`, if it has a precision. One at the very end of its type's range is cut instead, to stay within it.
 pub fn round_seconds(array: ArrayRef, ty: Type) -> ArrayRef {
@@ -17,8 +20,9 @@ pub fn round_seconds(array: ArrayRef, ty: Type) -> ArrayRef {
         Temporal::Timestamp | Temporal::TimestampTz => {
             let clamp =
                 |since: i64| calendar::clamped_timestamp(since.saturating_add(YEAR_2000_MICROS)) - YEAR_2000_MICROS;
-            each::<TimestampMicrosecondType>(&array, |time| {
-                YEAR_2000_MICROS + round(time.saturating_sub(YEAR_2000_MICROS), clamp)
+            each::<TimestampMicrosecondType>(&array, |time| match is_infinite(time) {
+                true => time,
+                false => YEAR_2000_MICROS + round(time.saturating_sub(YEAR_2000_MICROS), clamp),
             })
         }
         Temporal::Time => each::<Int64Type>(&array, |time| round(time, |micros| micros)),

@@ -70,6 +70,10 @@ pub fn call(name: &str, mut args: Vec<Expr>, environment: &Environment) -> Resul
             call(name, args, environment)
         }
         ("coalesce", 1..) => coalesce(args, environment),
+        ("num_nulls" | "num_nonnulls", 1..) => args.into_iter().try_fold(integer(0), |sum, arg| {
+            let counts = call(if name == "num_nulls" { "is null" } else { "is not null" }, vec![arg], environment)?;
+            call("+", vec![sum, cast(counts, Type::Integer, Coercion::Explicit, environment)?], environment)
+        }),
         ("nullif", 2) => conditional::null_if(args, environment),
         ("greatest" | "least", 1..) => {
             let args = unify(args, environment)?;

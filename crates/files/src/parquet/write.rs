@@ -130,6 +130,10 @@ impl GroupEncoder {
         if !self.layout.is_of_table {
             return self.encode(batch);
         }
+        let is_infinite = |array| expression::with_foreign_infinities(&model::form::flatten(array)).is_some();
+        if batch.columns().iter().any(is_infinite) {
+            return Err(model::Error::unsupported("an infinite date or timestamp in an Iceberg table"));
+        }
         columns::for_client(batch.clone(), self.layout.types.as_slice().into())
             .try_for_each(|lists| self.encode(&lists?))
     }
@@ -141,7 +145,7 @@ impl GroupEncoder {
             let stored = match ty.unrounded() == Type::Interval || ty.is_array() || columns::is_sent_as_text(ty) {
                 _ if *is_of_table => arrow::compute::cast(array, field.data_type())?,
                 true => columns::as_text(array, ty),
-                false => arrow::compute::cast(array, field.data_type())?,
+                false => arrow::compute::cast(&columns::with_foreign_infinities(array), field.data_type())?,
             };
             compute_leaves(field, &stored)?.iter().zip(&mut writers).try_for_each(|(leaf, to)| to.write(leaf))?;
         }

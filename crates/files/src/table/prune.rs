@@ -66,10 +66,11 @@ impl<'a> Known<'a> {
     }
 
     fn extremes(&self, position: usize) -> Extremes {
+        let own = |bound| expression::own_bound(bound, self.shape.columns[position].ty);
         self.bounds(position).map_or(Extremes::UNKNOWN, |FieldBounds { nulls, range, .. }| Extremes {
             has_nulls: nulls != Some(0),
             has_values: range.is_some() || nulls != Some(self.rows()),
-            range,
+            range: range.map(|(least, greatest)| (own(least), own(greatest))),
         })
     }
 }

@@ -227,10 +227,12 @@ impl Generator<'_> {
         // PostgreSQL computes most aggregates anew for each frame whose start moves.
         let frame = |unit: &str| {
             let starts = ["UNBOUNDED PRECEDING", "2 PRECEDING", "CURRENT ROW"];
+            let exclusions = ["", "", "", " EXCLUDE CURRENT ROW", " EXCLUDE GROUP", " EXCLUDE TIES"];
             let start = self.dice.pick(&starts[..if scope.rows < 500.0 { 3 } else { 1 }]);
             format!(
-                " {unit} BETWEEN {start} AND {}",
-                self.dice.pick(&["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"])
+                " {unit} BETWEEN {start} AND {}{}",
+                self.dice.pick(&["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]),
+                self.dice.pick(&exclusions[..if scope.rows < 500.0 { 6 } else { 1 }])
             )
         };
         let call = |kind, sql| Column { plain: false, ..Column::new(sql, kind, self.dice.address()) };

@@ -152,6 +152,24 @@ fn an_aggregation_of_many_groups() {
 }
 
 #[test]
+fn an_aggregation_whose_sketches_outgrow_the_pool() {
+    let ([key, text, value, _], groups) = (columns(), 600);
+    let schema = model::schema_of([Type::BigInt, Type::Text, Type::BigInt]);
+    let with_values = move |batch: RecordBatch| {
+        let numbers = batch.column(1).as_string::<i32>().iter().flatten().map(|text| text.parse().unwrap());
+        let values = Arc::new(Int64Array::from_iter_values(numbers.map(|number| scattered(number) as i64)));
+        new_batch(&schema, [batch.columns(), &[values]].concat(), batch.num_rows()).unwrap()
+    };
+    let output = Column { id: ColumnId(9), ty: Type::Bytea };
+    for function in [Aggregate::DistinctSketch, Aggregate::QuantileSketch] {
+        let calls = vec![AggregateCall { function, args: vec![value], order: vec![], output }];
+        let operator = Operator::Aggregate(Aggregation { keys: vec![key], calls, partial: false });
+        let input = || rows(2 * ROWS, 8, |number| number % 600).remove(0).map_ok(with_values.clone()).boxed();
+        assert_bounded(&plan(operator, [&[key, text, value][..]], &[output]), || vec![vec![input()]], groups);
+    }
+}
+
+#[test]
 fn a_sort_of_many_rows() {
     let all @ [key, _] = columns();
     for count in [None, Some(ROWS as u64 / 16)] {

@@ -1,6 +1,6 @@
 use model::{
     AggregateCall,
-    logical::{Bound, Frame, Window, WindowCall, WindowFunction},
+    logical::{Bound, Exclusion, Frame, Pick, Window, WindowCall, WindowFunction},
 };
 use proptest::proptest;
 
@@ -19,7 +19,8 @@ proptest! {
         // Where rows have peers, only what does not depend on their order can be checked.
         let order_columns = &[key, number][..case.pick(&[0, 1, 2, 2])];
         let (order, has_peers) = (case.order(order_columns), order_columns.len() < 2);
-        let calls = (0..3).map(|_| any_window_call(&mut case, &mut input, &order, has_peers)).collect();
+        let mut calls: Vec<_> = (0..5).map(|_| any_window_call(&mut case, &mut input, &order, has_peers)).collect();
+        calls[3..].iter_mut().for_each(|call| call.function = leaving_out_rows(&mut case, call.function));
         let window = Window { partition, peer_keys: order.len(), order, calls };
 
         let mut expected = input.clone();
@@ -89,6 +90,18 @@ fn any_window_call(case: &mut Case, input: &mut Relation, order: &[SortKey], has
     WindowCall { function, args, frame: Frame { start, end }, output: case.column(ty) }
 }
 
+fn leaving_out_rows(case: &mut Case, function: WindowFunction) -> WindowFunction {
+    let exclusion = case.pick(&[Exclusion::NoOthers, Exclusion::CurrentRow, Exclusion::Group, Exclusion::Ties]);
+    let pick = match function {
+        WindowFunction::Aggregate(function) => return WindowFunction::Excluding(function, exclusion),
+        WindowFunction::Shift(distance) => Pick::Shift(distance),
+        WindowFunction::NthValue(nth) => Pick::Nth(nth),
+        WindowFunction::LastValue => Pick::Last,
+        other => return other,
+    };
+    WindowFunction::Picking { pick, exclusion, ignores_nulls: case.pick(&[false, true]) }
+}
+
 /// `rows` is the sorted partition.
 fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row], current: usize) -> Value {
     let mut groups = vec![0];
@@ -102,12 +115,24 @@ fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row
         Bound::Range { key, limit } => compare(&order[0], &rows[at][input.at(key)], &rows[current][input.at(limit)]),
     };
     let in_frame = |&at: &usize| against(call.frame.start, at).is_ge() && against(call.frame.end, at).is_le();
-    let frame: Vec<_> = (0..rows.len()).filter(in_frame).map(|at| rows[at]).collect();
+    let (exclusion, ignores_nulls) = match call.function {
+        WindowFunction::Excluding(_, exclusion) => (exclusion, false),
+        WindowFunction::Picking { exclusion, ignores_nulls, .. } => (exclusion, ignores_nulls),
+        _ => (Exclusion::NoOthers, false),
+    };
+    let stays = |&at: &usize| match exclusion {
+        Exclusion::NoOthers => true,
+        Exclusion::CurrentRow => at != current,
+        Exclusion::Group => groups[at] != groups[current],
+        Exclusion::Ties => at == current || groups[at] != groups[current],
+    };
+    let counts = |row: &&Row| !ignores_nulls || row[input.at(call.args[0])] != Value::Null;
+    let frame: Vec<_> = (0..rows.len()).filter(in_frame).filter(stays).map(|at| rows[at]).filter(counts).collect();
     let before = groups.iter().filter(|&&group| group < groups[current]).count();
     let through = groups.iter().filter(|&&group| group <= groups[current]).count();
     let arg = |row: Option<&&Row>, at: usize| Some(row?[input.at(*call.args.get(at)?)].clone());
     match call.function {
-        WindowFunction::Aggregate(function) => Some(naive_aggregate(
+        WindowFunction::Aggregate(function) | WindowFunction::Excluding(function, _) => Some(naive_aggregate(
             input,
             &AggregateCall { function, args: call.args.clone(), order: vec![], output: call.output },
             &frame,
@@ -125,8 +150,21 @@ fn evaluate(input: &Relation, order: &[SortKey], call: &WindowCall, rows: &[&Row
             arg(current.checked_add_signed(distance as isize).and_then(|at| rows.get(at)), 0)
                 .or(arg(rows.get(current), 1))
         }
-        WindowFunction::NthValue(nth) => arg(frame.get(nth as usize - 1), 0),
-        WindowFunction::LastValue => arg(frame.last(), 0),
+        WindowFunction::Picking { pick: Pick::Shift(distance), .. } => {
+            let row = match distance.unsigned_abs().checked_sub(1).map(|skipped| skipped as usize) {
+                None => Some(rows[current]),
+                Some(skipped) if distance > 0 => rows[current + 1..].iter().copied().filter(counts).nth(skipped),
+                Some(skipped) => rows[..current].iter().copied().filter(counts).nth_back(skipped),
+            };
+            arg(row.as_ref(), 0).or(arg(rows.get(current), 1))
+        }
+        WindowFunction::NthValue(nth) | WindowFunction::Picking { pick: Pick::Nth(nth), .. } => {
+            arg(frame.get(nth as usize - 1), 0)
+        }
+        WindowFunction::LastValue | WindowFunction::Picking { pick: Pick::Last, .. } => arg(frame.last(), 0),
+        WindowFunction::CountDistinct => {
+            unreachable!("its arguments come from other windows, so the SQL files test it")
+        }
     }
     .unwrap_or(Value::Null)
 }

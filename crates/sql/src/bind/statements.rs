@@ -80,6 +80,7 @@ impl<'a> StatementBinder<'a> {
                     .try_for_each(|name| resolver.source(name).map(|(_, named)| resolver.need_to_read(&named)))?;
                 Ok(Statement::Steps { tag: "LOCK TABLE", steps: Vec::new() })
             }
+            Syntax::CreateExtension => Ok(Statement::Steps { tag: "CREATE EXTENSION", steps: Vec::new() }),
             Syntax::CancelQuery(id) => self.query_id(id).map(Statement::CancelQuery),
             Syntax::DrainNode(name, id) => Ok(Statement::DrainNode { name: name.clone(), id: *id }),
             Syntax::ResourceGroup(command) => Ok(Statement::ResourceGroup(command.clone())),

@@ -76,7 +76,9 @@ pub fn is_never_null(expr: &Expr, known: &Columns) -> bool {
     match expr {
         Expr::Column(column) => known.contains(column),
         Expr::Literal(value, _) => *value != Value::Null,
-        Expr::Call { function, args, .. } => match function {
+        Expr::Call { function, args, ty } => match function {
+            // An infinite timestamp has no time of day.
+            Cast if ty.unrounded() == model::Type::Time => false,
             IsNull | Compare(Comparison::NotDistinct) => true,
             Coalesce => args.iter().any(|arg| is_never_null(arg, known)),
             And | Or | Not | Compare(_) | In | Cast | Add | Subtract | Multiply | Divide | Modulo | Negate => {

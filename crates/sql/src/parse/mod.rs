@@ -296,6 +296,7 @@ impl Parsed {
                 | Syntax::Explain { .. }
                 | Syntax::Session(_)
                 | Syntax::ReadLock(_)
+                | Syntax::CreateExtension
                 | Syntax::CancelQuery(_)
         )
     }
@@ -326,38 +327,112 @@ pub enum Syntax {
     Merge(Box<Merge>),
     Sequence(Box<SequenceCommand>),
     Type(Box<TypeCommand>),
+    /// Of one whose functions are built in, so there is nothing to do.
+    CreateExtension,
     Modify(Box<Modify>),
-    Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
-    CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
-    CopyFromFiles { table: Name, columns: Option<Vec<String>>, paths: Vec<String>, options: FileOptions },
-    CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
-    Declare { query: Box<Syntax>, cursor: Declaration },
-    Signal { query: Box<Syntax>, calls: Vec<(usize, Signal)> },
-    CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
+    Copy {
+        table: Name,
+        columns: Option<Vec<String>>,
+        options: CopyOptions,
+    },
+    CopyTo {
+        query: Box<Syntax>,
+        options: CopyOptions,
+        part: Option<Part>,
+    },
+    CopyFromFiles {
+        table: Name,
+        columns: Option<Vec<String>>,
+        paths: Vec<String>,
+        options: FileOptions,
+    },
+    CopyToFiles {
+        query: Box<Syntax>,
+        path: String,
+        options: FileOptions,
+    },
+    Declare {
+        query: Box<Syntax>,
+        cursor: Declaration,
+    },
+    Signal {
+        query: Box<Syntax>,
+        calls: Vec<(usize, Signal)>,
+    },
+    CreateTable {
+        name: Name,
+        if_not_exists: bool,
+        contents: Contents,
+        layout: Layout,
+        lifetime: Lifetime,
+    },
     CreateView(ViewDefinition),
     CreateMaterialized(Box<MaterializedDefinition>),
-    Refresh { name: Name, with_data: bool },
+    Refresh {
+        name: Name,
+        with_data: bool,
+    },
     AlterMaterialized(Box<Syntax>),
-    Drop { kind: RelationKind, names: Vec<Name>, if_exists: bool, cascade: bool },
-    AlterTable { only_view: bool, name: Name, if_exists: bool, actions: Vec<Action> },
-    CreateSchema { name: String, if_not_exists: bool, owner: Option<RoleName> },
-    DropSchema { names: Vec<String>, if_exists: bool, cascade: bool },
+    Drop {
+        kind: RelationKind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    AlterTable {
+        only_view: bool,
+        name: Name,
+        if_exists: bool,
+        actions: Vec<Action>,
+    },
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+        owner: Option<RoleName>,
+    },
+    DropSchema {
+        names: Vec<String>,
+        if_exists: bool,
+        cascade: bool,
+    },
     CreateIndex(IndexDefinition),
-    DropIndex { names: Vec<Name>, if_exists: bool, cascade: bool },
-    Comment { on: Commented, text: Option<String> },
-    Truncate { names: Vec<Name>, restarts: bool, referencing: Referencing },
+    DropIndex {
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
+    Comment {
+        on: Commented,
+        text: Option<String>,
+    },
+    Truncate {
+        names: Vec<Name>,
+        restarts: bool,
+        referencing: Referencing,
+    },
     Partition(Box<PartitionCommand>),
     DrainNode(String, Option<NodeId>),
     CancelQuery(Box<ast::Expr>),
-    Bookmark { name: String, is_dropped: bool, is_lenient: bool },
+    Bookmark {
+        name: String,
+        is_dropped: bool,
+        is_lenient: bool,
+    },
     Analyze(Vec<Name>),
     Policy(Name, PolicyCommand),
     ReadLock(Vec<Name>),
     Derived(DerivedSyntax),
-    Explain { analyze: bool, statement: Box<Syntax> },
+    Explain {
+        analyze: bool,
+        statement: Box<Syntax>,
+    },
     Session(SessionCommand),
     User(UserCommand),
-    Acl { tag: &'static str, command: AclCommand, targets: Targets },
+    Acl {
+        tag: &'static str,
+        command: AclCommand,
+        targets: Targets,
+    },
     Location(LocationCommand),
     ResourceGroup(GroupCommand),
     Subscription(SubscriptionCommand),

@@ -170,6 +170,7 @@ impl Reader<'_> {
             Syntax::CreateTable { contents: Contents::Columns(_), .. }
             | Syntax::CreateSchema { .. }
             | Syntax::CreateIndex(_)
+            | Syntax::CreateExtension
             | Syntax::History(_)
             | Syntax::ResourceGroup(_)
             | Syntax::Sequence(_)
@@ -212,6 +213,8 @@ impl Reader<'_> {
                 RoleName::Public => Ok(Syntax::CreateSchema { name: model::PUBLIC.into(), if_not_exists, owner }),
                 RoleName::Current | RoleName::Session => Err(Error::unsupported("a schema with no name of its own")),
             }
+        } else if !or_replace && self.eat_any(&["extension if not exists", "extension"]).is_some() {
+            self.create_extension()
         } else if self.at_any(&["table"]) {
             Err(self.unexpected())
         } else if let Some(kind) = self.eat_any(&["materialized view"]) {
@@ -219,6 +222,17 @@ impl Reader<'_> {
         } else {
             Err(refusal(format!("CREATE {}", self.word()?.to_uppercase())))
         }
+    }
+
+    fn create_extension(&mut self) -> Result<Syntax> {
+        if self.word()? != "fuzzystrmatch" {
+            return Err(refusal("CREATE EXTENSION".into()));
+        }
+        self.eat("with");
+        self.eat_any(&["schema public", "schema pg_catalog"]);
+        self.refuse(&["schema", "version"], "CREATE EXTENSION")?;
+        self.eat("cascade");
+        Ok(Syntax::CreateExtension)
     }
 
     fn drop(&mut self) -> Result<Syntax> {
