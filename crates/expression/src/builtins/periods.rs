@@ -55,7 +55,7 @@ fn boundaries((name, unit): (&str, Option<Unit>), times: [i64; 2], zone: TimeZon
 /// A period includes its start and not its end, unless it is an instant. Its ends may come in either order, and one that
 /// is NULL leaves the answer open only if it would matter.
 fn overlaps(first: [Option<i64>; 2], second: [Option<i64>; 2]) -> Option<bool> {
-    let ordered = |ends| match ends {
+    let ordered = |ends: [Option<i64>; 2]| match ends {
         [Some(a), Some(b)] => Some((i64::min(a, b), Some(i64::max(a, b)))),
         [a, b] => Some((a.or(b)?, None)),
     };
