@@ -132,7 +132,7 @@ impl GroupEncoder {
         }
         let is_infinite = |array| expression::with_foreign_infinities(&model::form::flatten(array)).is_some();
         if batch.columns().iter().any(is_infinite) {
-            return Err(model::Error::unsupported("an infinite date or timestamp in an Iceberg table"));
+            return Err(model::Error::unsupported("an infinite date or timestamp in an Iceberg table").into());
         }
         columns::for_client(batch.clone(), self.layout.types.as_slice().into())
             .try_for_each(|lists| self.encode(&lists?))

@@ -1,5 +1,6 @@
 //! Large inputs under small pools, with memory as the allocator counts it.
 
+use arrow::array::AsArray;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};

@@ -79,9 +79,11 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         } else if is("exclude")
             && ends_frame
             && let Some(&bracket) = brackets.open.last()
-            && let Some(words) = super::exclusion::mark(&mut tokens, bracket, raw.as_slice())
         {
-            raw.nth(words - 1);
+            let words = super::exclusion::mark(&mut tokens, bracket, raw.as_slice());
+            raw.nth(
+                words.ok_or_else(|| Error::new(SqlState::SYNTAX_ERROR, "syntax error at or near \"EXCLUDE\""))? - 1,
+            );
             continue;
         } else if is("select")
             && !last.is_some_and(|last| *last == Token::Period || is_any(last, &["as", "for"]))
