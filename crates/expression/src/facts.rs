@@ -111,6 +111,12 @@ pub(crate) fn call_can_swell(function: Function) -> bool {
         | "array_fill" | "integer_series" | "numeric_series" | "time_series"))
 }
 
+/// Whether a condition before it in the same expression must be able to keep rows from it.
+pub(crate) fn call_needs_guard(function: Function, args: &[Expr], ty: Type) -> bool {
+    let is_extract = matches!(function, Function::Builtin(id) if builtins::get(id).name() == "extract");
+    call_can_fail(function, args, ty) || is_extract && builtins::refuses_infinity(args)
+}
+
 pub(crate) fn call_is_volatile(function: Function) -> bool {
     matches!(function, Function::Builtin(id) if builtins::get(id).volatile)
 }

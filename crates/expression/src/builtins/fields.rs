@@ -23,9 +23,7 @@ macro_rules! extract {
     const LONG: Builtin = fallible!("extract", $params -> Numeric, $field.map(Long::from));
         let kernel =
             |call: &Call| if call.ty == Type::LongNumeric { (LONG.kernel)(call) } else { (FIXED.kernel)(call) };
-        Builtin::new("extract", FIXED.params, kernel)
-            .returning(field_type)
-            .failing(|args| can_fail(args) || grows(constant_unit(args)))
+        Builtin::new("extract", FIXED.params, kernel).returning(field_type).failing(can_fail)
     }};
 }
 
@@ -64,6 +62,12 @@ fn as_float((_, unit): Name, field: Decimal, local: i64) -> Option<f64> {
         }
         _ => whole_plus_fraction(field),
     })
+}
+
+/// Whether this call of `extract` is refused for an infinite time. `can_fail` leaves that aside, or else no year could be
+/// computed before a join.
+pub fn refuses_infinity(args: &[Expr]) -> bool {
+    grows(constant_unit(args))
 }
 
 /// Whether the field of an infinite time is infinite too. The others, which come round again, are NULL.

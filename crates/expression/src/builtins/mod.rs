@@ -44,6 +44,7 @@ use model::{Error, Expr, Function, FunctionId, Result, SqlState, Type};
 
 pub use self::{
     constraints::{Constraint, checked},
+    fields::refuses_infinity,
     format::quote_ident,
     pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range, random},

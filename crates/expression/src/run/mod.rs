@@ -146,7 +146,7 @@ impl CompiledNode {
             // A guard then protects what can fail, in whichever order the planner left the two.
             nodes.sort_by_key(|node| node.can_fail);
         }
-        let can_fail = facts::call_can_fail(function, args, ty)
+        let can_fail = facts::call_needs_guard(function, args, ty)
             || function != Function::Tried(OnError::Keep) && nodes.iter().any(|node| node.can_fail);
         let mut read = nodes.iter().filter(|node| !matches!(node.step, Step::Literal(_))).map(|node| node.only_column);
         let is_harmless = !can_fail && !facts::call_is_volatile(function) && !facts::call_can_swell(function);

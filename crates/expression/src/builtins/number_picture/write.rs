@@ -1,6 +1,6 @@
 //! `to_char` of a number.
 
-use model::Result;
+use model::{Error, Result};
 
 use super::{Anchor, Part, Template};
 use crate::{Long, builtins::picture::ordinal_suffix, long::power_of_ten};
@@ -86,10 +86,11 @@ impl Template {
                 Part::Comma => out += if digits.has_shown { "," } else { blank },
                 Part::Currency => out.push(' '),
                 Part::Minus => out += if is_negative { "-" } else { blank },
-                Part::Plus | Part::Sign if self.is_roman => out += blank,
+                Part::Sign if self.is_roman => return Err(Error::unsupported("\"SG\" together with \"RN\"")),
+                Part::Plus if self.is_roman => out += blank,
                 Part::Plus => out += if is_negative { blank } else { "+" },
                 Part::Sign => out += digits.sign(),
-                Part::Ordinal { .. } if self.is_roman || self.has_point || is_negative || overflow.is_some() => {}
+                Part::Ordinal { .. } if self.is_roman || self.has_point || is_negative || number.starts_with('#') => {}
                 Part::Ordinal { is_upper } => out += &ordinal_suffix(number, is_upper)?,
                 Part::Roman { is_upper } => {
                     let letters = if is_upper { number.into() } else { number.to_ascii_lowercase() };
