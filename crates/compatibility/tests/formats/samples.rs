@@ -154,15 +154,13 @@ fn exchanged_keys() -> String {
     format!("since cluster version 7, exchanged keys: {} bytes, digest {}\n", bytes.len(), digest(&bytes))
 }
 
-/// Of the partial aggregates, only those of a variance, a correlation or a sketch are not ordinary values.
+/// Of the partial aggregates, only those of a variance or a correlation are not ordinary values.
 pub fn partial_aggregates() -> String {
     let floats = [1.0, 2.0, 6.0].map(|number| Value::Float(Float(number)));
     let numerics = [1, -2 << 100, 6].map(Value::Numeric);
     let pairs = [[1.0, 2.0], [2.0, 8.0], [6.0, 5.0]].map(|pair| Value::Bytes(pair.map(f64::to_le_bytes).concat()));
     partial_aggregate(Aggregate::Moments, Type::Double, &floats)
         + &partial_aggregate(Aggregate::CoMoments, Type::Bytea, &pairs)
-        + &partial_aggregate(Aggregate::DistinctSketch, Type::BigInt, &[1, -2].map(Value::Int))
-        + &partial_aggregate(Aggregate::QuantileSketch, Type::Double, &floats)
         + &partial_aggregate(Aggregate::PowerSums, Type::numeric(38, 2), &numerics)
         + &partial_aggregate(
             Aggregate::LongPowerSums,

@@ -62,6 +62,18 @@ mod tests {
         }
     }
 
+    /// Nodes of different builds merge each other's sketches.
+    #[test]
+    fn the_bytes_of_a_sketch_stay_as_they_are() {
+        let hashes = [24, 41, 51, 181, 190, 101, 12, 16, 193, 32, 39, 84, 19, 145, 142, 164];
+        assert_eq!(of::<DistinctSketch>([1, -2_i64 as u64]).to_bytes(), hashes);
+        let two = [0, 0, 0, 0, 0, 0, 0, 192];
+        assert_eq!(
+            of::<QuantileSketch>([2_f64.to_bits(); 3]).to_bytes(),
+            [&[0][..], &two, &two, &3_u64.to_le_bytes()].concat()
+        );
+    }
+
     #[test]
     fn few_values_are_counted_exactly_and_many_within_three_percent() {
         for count in [0, 1, 1024, 1025, 5000, 20_000, 45_000, 100_000, 2_000_000] {
