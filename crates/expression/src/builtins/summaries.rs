@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use model::{Result, hash::key_hashes};
 
-use super::{Builtin, kinds::*, total};
+use super::{Builtin, kinds::*, seeing_nulls, total};
 use crate::{
     DistinctSketch, QuantileSketch, Sketch,
     array::{Decoder, Draft, Encoder, Item, items},
@@ -20,7 +20,8 @@ pub const ALL: &[Builtin] = &[
         let hashes = key_hashes(call.args, call.rows).into_iter().map(|hash| hash as i64);
         Ok(Arc::new(Int64Array::new(hashes.collect(), call.args[0].nulls().cloned())))
     }),
-    total!("count_from_sketch", (sketch: Bytea) -> Big, DistinctSketch::from_bytes(sketch).estimate()),
+    // A subquery that finds no rows leaves the sketch NULL.
+    seeing_nulls!("count_from_sketch", (sketch: Bytea) -> Big, DistinctSketch::from_bytes(sketch.unwrap_or_default()).estimate()),
     total!("quantile_from_sketch", (sketch: Bytea, fraction: Double) -> Double,
         QuantileSketch::from_bytes(sketch).quantile(fraction)),
     total!("time_midpoint", (low: Timestamp, high: Timestamp) -> Timestamp,
