@@ -31,11 +31,11 @@ impl QueryBinder<'_> {
             |arg, function, name, ty, finish| Ok(Recipe { args: vec![arg], parts: vec![(function, name, ty)], finish });
         match (name, &args[..]) {
             ("any_value", [value]) => {
-                let value = self.as_result(value.clone())?;
+                let value = self.without_length(value.clone())?;
                 recipe(value.clone(), Aggregate::Min, "any_value", value.ty(), Finish::AsItIs)
             }
             ("max_by" | "arg_max" | "min_by" | "arg_min", [value, key]) => {
-                let (value, key) = (self.as_result(value.clone())?, self.typed(key.clone())?);
+                let (value, key) = (self.without_length(value.clone())?, self.typed(key.clone())?);
                 let (function, name) =
                     if name.contains("max") { (Aggregate::Max, "max_by") } else { (Aggregate::Min, "min_by") };
                 let finish = Finish::ValueOfKeyed(value.ty());
@@ -74,7 +74,7 @@ impl QueryBinder<'_> {
     }
 
     /// A function's result has no declared length.
-    fn as_result(&mut self, value: Expr) -> Result<Expr> {
+    fn without_length(&mut self, value: Expr) -> Result<Expr> {
         let value = self.typed(value)?;
         let ty = if value.ty().is_numeric() { value.ty() } else { value.ty().unmodified() };
         self.cast(value, ty, Coercion::Implicit)
