@@ -208,3 +208,24 @@ async fn a_session_does_not_become_the_namesake_of_its_dropped_role() {
         other.run("RESET SESSION AUTHORIZATION").await;
     }
 }
+
+#[tokio::test]
+async fn a_lone_statement_gets_the_rows_of_one_policy_while_that_is_replaced() {
+    let cluster = Cluster::start(2).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("GRANT SELECT ON hr.pay TO ann; ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY").await;
+    admin.run("CREATE POLICY p ON hr.pay USING (id = 1)").await;
+    let is_done = std::cell::Cell::new(false);
+    let replace = async {
+        for id in [2, 1].repeat(150) {
+            admin.run(&format!("DROP POLICY p ON hr.pay; CREATE POLICY p ON hr.pay USING (id = {id})")).await;
+        }
+        is_done.set(true);
+    };
+    let read = async {
+        while !is_done.get() {
+            assert_eq!(ann.row("SELECT count(*) FROM hr.pay").await, "1");
+        }
+    };
+    tokio::join!(replace, read);
+}

@@ -73,9 +73,13 @@ impl Request {
         let mut record = history.begin(caller, parsed.text());
         parsed.audited_as().into_iter().for_each(|kind| record.audit_as(kind));
         let bound = async {
+            let takes_snapshot = transaction.work.pinned().is_none();
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
-            let authority = self.authority(transaction, &view)?;
+            let authority = match takes_snapshot {
+                true => self.authority_at_snapshot(&view)?,
+                false => self.authority(transaction, &view)?,
+            };
             authority.identity.actor.require(parsed.right())?;
             let (bound, reading) = system::bind(
                 &engine.system,

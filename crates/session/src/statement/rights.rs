@@ -29,6 +29,13 @@ impl Request {
         Ok(Authority { identity: self.identity_in(&latest, view)?, pinned, latest })
     }
 
+    /// For the statement that has taken the snapshot, which has every change that was confirmed before it began. Under the
+    /// policies of a later catalog as well, it would get rows that no moment had.
+    pub(super) fn authority_at_snapshot(&self, view: &View) -> Result<Authority> {
+        let latest = view.pin.snapshot().clone();
+        Ok(Authority { identity: self.identity_in(&latest, view)?, pinned: Some(latest.clone()), latest })
+    }
+
     pub(super) fn identity(&self, view: &View) -> Result<Identity> {
         self.identity_in(&self.engine.catalog().latest(), view)
     }
