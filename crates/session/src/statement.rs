@@ -76,9 +76,9 @@ impl Request {
             let takes_snapshot = transaction.work.pinned().is_none();
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
-            let authority = match takes_snapshot {
-                true => self.authority_at_snapshot(&view)?,
-                false => self.authority(transaction, &view)?,
+            let authority = match transaction.work.pinned().filter(|_| takes_snapshot) {
+                Some(snapshot) => self.authority_at(snapshot.clone(), &view)?,
+                None => self.authority(transaction, &view)?,
             };
             authority.identity.actor.require(parsed.right())?;
             let (bound, reading) = system::bind(

@@ -31,8 +31,7 @@ impl Request {
 
     /// For the statement that has taken the snapshot, which has every change that was confirmed before it began. Under the
     /// policies of a later catalog as well, it would get rows that no moment had.
-    pub(super) fn authority_at_snapshot(&self, view: &View) -> Result<Authority> {
-        let latest = view.pin.snapshot().clone();
+    pub(super) fn authority_at(&self, latest: Arc<Snapshot>, view: &View) -> Result<Authority> {
         Ok(Authority { identity: self.identity_in(&latest, view)?, pinned: Some(latest.clone()), latest })
     }
 
