@@ -23,7 +23,8 @@ INSERT INTO every_type VALUES
     (-2, true, 32767, 9223372036854775807, 9999999999.99, 9999999999999999999999999999999999.9999, 12345678901234567890.50,
      'NaN', 1.7976931348623157e308, E'a\tb\n"c" \\ ''d''', '日本語🙂', repeat('long ', 2000), '\x00ff', '9999-12-31',
      '9999-12-31 23:59:59.999999', '9999-12-31 23:59:59.999999+00', '100000 years', 'ffffffff-ffff-ffff-ffff-ffffffffffff');
-INSERT INTO every_type (id) VALUES (-3)
+INSERT INTO every_type (id) VALUES (-3);
+INSERT INTO every_type (id, day, moment, instant) VALUES (-4, 'infinity', '-infinity', 'infinity')
 
 DELETE FROM every_type WHERE id % 7 = 0
 

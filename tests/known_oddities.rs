@@ -22,6 +22,8 @@ const ODDITIES: &[(&str, &str)] = &[
     ("EXECUTE p ('1' || '2')", "42804"),
     ("EXECUTE p (('12'))", "12"),
     ("EXECUTE p (1.5)", "2"),
+    // It is how asyncpg sends `date.max`.
+    ("SELECT 'infinity'::date", "infinity"),
 ];
 
 async fn first_value(client: &Client, sql: &str) -> Option<String> {
@@ -58,8 +60,15 @@ const OPEN: &[(&str, &str)] = &[
         SELECT n FROM r WHERE n > (SELECT random()) LIMIT 1",
         "1",
     ),
-    // It is how asyncpg sends `date.max`.
-    ("SELECT 'infinity'::date", "infinity"),
+    (
+        "SELECT extract(year FROM t) FROM unnest(ARRAY[date 'infinity']) t",
+        "Infinity",
+    ),
+    (
+        "SELECT sum(x) OVER (ORDER BY n ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW)
+        FROM unnest(ARRAY[0.1, 9, 0.2, 0.3]::float8[]) WITH ORDINALITY v (x, n) ORDER BY n OFFSET 1",
+        "0.6000000000000001",
+    ),
 ];
 
 #[tokio::test]
