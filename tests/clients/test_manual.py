@@ -19,7 +19,7 @@ EXAMPLES = {
     "README.md": [2],
     "docs/getting-started.md": [3, 4, 6],
     "docs/clients.md": [0, 1],
-    "docs/sql.md": [0, 1, 2, 3],
+    "docs/sql.md": [0, 1, 2, 3, 4],
     "docs/tables.md": [0, 1, 2],
     "docs/transactions.md": [0, 1],
     "docs/files.md": [0],
