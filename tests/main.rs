@@ -18,6 +18,7 @@ mod catalog_answers;
 mod changes;
 mod clones;
 mod compaction;
+mod compound_writes;
 mod copies;
 mod copy;
 mod crowds;

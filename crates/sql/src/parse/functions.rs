@@ -27,6 +27,7 @@ pub struct FunctionDefinition {
     pub written: Option<ViewClock>,
     /// One statement, which has not been parsed.
     pub body: String,
+    pub is_quoted: bool,
 }
 
 #[derive(Debug)]
@@ -104,7 +105,7 @@ impl Reader<'_> {
             FunctionResult::Value(self.data_type()?)
         };
         let (mut volatility, mut is_strict, mut has_language) = (Volatility::Volatile, false, false);
-        let (mut sources, mut written, mut body) = (Vec::new(), None, None);
+        let (mut sources, mut written, mut body, mut is_quoted) = (Vec::new(), None, None, false);
         while !self.at_end() {
             self.refuse(&["security definer", "set", "window", "support", "transform", "begin atomic"], "a function")?;
             if let Some(said) = Volatility::ALL.into_iter().find(|it| self.eat(it.name())) {
@@ -125,7 +126,7 @@ impl Reader<'_> {
             } else if self.at_any(&["written"]) && written.is_none() {
                 written = Some(self.written_at()?.ok_or_else(|| self.unexpected())?);
             } else if body.is_none() && self.eat("as") {
-                body = Some(self.function_body()?);
+                (body, is_quoted) = (Some(self.function_body()?), true);
             } else if body.is_none() && self.eat("return") {
                 (body, has_language) = (Some(format!("SELECT {}", self.expr_text()?)), true);
             } else {
@@ -140,7 +141,18 @@ impl Reader<'_> {
             return Err(Error::unsupported("a function whose body is not exactly one statement"));
         };
         let body = body.into();
-        Ok(FunctionDefinition { name, or_replace, parameters, result, volatility, is_strict, sources, written, body })
+        Ok(FunctionDefinition {
+            name,
+            or_replace,
+            parameters,
+            result,
+            volatility,
+            is_strict,
+            sources,
+            written,
+            body,
+            is_quoted,
+        })
     }
 
     fn function_body(&mut self) -> Result<String> {

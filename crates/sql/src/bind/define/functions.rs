@@ -23,6 +23,8 @@ const MAX_FUNCTION_PARAMETERS: usize = 100;
 pub struct Head {
     pub signature: Arc<Signature>,
     pub result: Vec<TableColumn>,
+    /// As in PostgreSQL, a quoted body reads a literal such as `'today'` at each call, and in the caller's time zone.
+    pub reads_times_anew: bool,
 }
 
 impl DefinitionBinder<'_, '_> {
@@ -93,7 +95,8 @@ impl DefinitionBinder<'_, '_> {
             text: definition.body.clone(),
         };
         let signature = Arc::new(Signature { parameters, returns, volatility, is_strict });
-        self.create_view_or_function(&view, Some(&Head { signature, result }))
+        let reads_times_anew = definition.is_quoted && definition.written.is_none();
+        self.create_view_or_function(&view, Some(&Head { signature, result, reads_times_anew }))
     }
 
     /// As in PostgreSQL, lengths and scales are dropped.

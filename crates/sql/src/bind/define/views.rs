@@ -83,6 +83,7 @@ impl DefinitionBinder<'_, '_> {
         };
         let sources = binder.resolver.defined_view.map(|(_, sources)| sources).unwrap_or_default();
         let written = (clock.was_read.load(Relaxed) || is_outlining && definition.written.is_some()).then_some(written);
+        let written = written.filter(|_| !head.is_some_and(|head| head.reads_times_anew));
         // The text is now a little longer and deeper.
         if !listed.is_empty() {
             parse(&sql)?;
