@@ -1,5 +1,6 @@
 //! Large inputs under small pools, with memory as the allocator counts it.
 
+use arrow::array::AsArray;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, StringArray};
@@ -148,6 +149,24 @@ fn an_aggregation_of_many_groups() {
         let plan =
             plan(Operator::Aggregate(Aggregation { keys, calls, partial }), [&[key, text][..]], &[count, greatest]);
         assert_bounded(&plan, || vec![rows(ROWS, 100, scattered)], ROWS);
+    }
+}
+
+#[test]
+fn an_aggregation_whose_sketches_outgrow_the_pool() {
+    let ([key, text, value, _], groups) = (columns(), 600);
+    let schema = model::schema_of([Type::BigInt, Type::Text, Type::BigInt]);
+    let with_values = move |batch: RecordBatch| {
+        let numbers = batch.column(1).as_string::<i32>().iter().flatten().map(|text| text.parse().unwrap());
+        let values = Arc::new(Int64Array::from_iter_values(numbers.map(|number| scattered(number) as i64)));
+        new_batch(&schema, [batch.columns(), &[values]].concat(), batch.num_rows()).unwrap()
+    };
+    let output = Column { id: ColumnId(9), ty: Type::Bytea };
+    for function in [Aggregate::DistinctSketch, Aggregate::QuantileSketch] {
+        let calls = vec![AggregateCall { function, args: vec![value], order: vec![], output }];
+        let operator = Operator::Aggregate(Aggregation { keys: vec![key], calls, partial: false });
+        let input = || rows(2 * ROWS, 8, |number| number % 600).remove(0).map_ok(with_values.clone()).boxed();
+        assert_bounded(&plan(operator, [&[key, text, value][..]], &[output]), || vec![vec![input()]], groups);
     }
 }
 

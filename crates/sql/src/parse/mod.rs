@@ -12,6 +12,7 @@ mod derived;
 mod dialect;
 mod enums;
 mod escapes;
+mod exclusion;
 mod files;
 mod functions;
 mod grants;
@@ -50,6 +51,7 @@ pub use chain::{Chain, Link};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 pub use enums::TypeCommand;
+pub use exclusion::split_exclusion;
 pub use functions::{FunctionCommand, FunctionDefinition, FunctionName, FunctionResult, stored_name};
 pub use grants::Targets;
 pub use history::HistoryCommand;
@@ -306,6 +308,7 @@ impl Parsed {
                 | Syntax::Explain { .. }
                 | Syntax::Session(_)
                 | Syntax::ReadLock(_)
+                | Syntax::CreateExtension
                 | Syntax::CancelQuery(_)
         )
     }
@@ -348,6 +351,7 @@ pub enum Syntax {
     Merge(Box<Merge>),
     Sequence(Box<SequenceCommand>),
     Type(Box<TypeCommand>),
+    CreateExtension,
     Modify(Box<Modify>),
     Copy { table: Name, columns: Option<Vec<String>>, options: CopyOptions },
     CopyTo { query: Box<Syntax>, options: CopyOptions, part: Option<Part> },
