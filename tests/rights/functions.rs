@@ -90,7 +90,15 @@ async fn a_function_in_sql_and_a_write_in_a_with_have_only_the_callers_rights() 
     ]) {
         assert_eq!(ann.row(sql).await, "10", "{sql}");
     }
-    admin.run("REFRESH MATERIALIZED VIEW kept; REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA hr FROM PUBLIC").await;
+    admin.run("CREATE FUNCTION outside() RETURNS bigint RETURN (SELECT sum(amount) FROM hr.pay)").await;
+    assert_eq!(ann.row("SELECT outside()").await, "10");
+    admin.run("REVOKE USAGE ON SCHEMA hr FROM analysts").await;
+    assert_eq!(ann.state("SELECT outside()").await, "42501");
+    admin.run("GRANT USAGE ON SCHEMA hr TO analysts; REFRESH MATERIALIZED VIEW kept").await;
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT hr.paid()").await;
+    admin.run("REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA hr FROM PUBLIC").await;
+    assert_eq!(ann.state("SELECT hr.paid()").await, "42501");
+    ann.run("ROLLBACK").await;
     assert_eq!(ann.row("TABLE kept").await, "10");
     for sql in calls {
         assert_eq!(ann.state(sql).await, "42501", "{sql}");

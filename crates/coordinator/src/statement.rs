@@ -106,10 +106,11 @@ pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statem
             other => other,
         }),
         Statement::CreateTable { table, if_not_exists, query, on_commit, replaced } => {
+            let early = replaced.map(|drop| tables::Early { input: None, drop: Some(drop) });
             let (snapshot, name) = (&run.view.snapshot, table.full_name());
             match if_not_exists && (snapshot.table(&name).is_some() || snapshot.view(&name).is_some()) {
                 true => Ok(Outcome::done("CREATE TABLE")),
-                false => tables::create(run, transaction, table, query, on_commit, replaced).await,
+                false => tables::create(run, transaction, table, query, on_commit, early).await,
             }
         }
         Statement::Annotate { tag, tables } => {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use catalog::Change;
 use model::{
-    ClusterVersion, Error, Result, SqlState, Table, TableId, UniqueKey, View, logical::Query, temporary::is_temporary,
+    Batches, ClusterVersion, Error, Result, SqlState, Table, TableId, UniqueKey, View, logical::Query,
+    temporary::is_temporary,
 };
 use sql::{Alteration, OldRows, OnCommit, Statement};
 
@@ -13,13 +14,20 @@ use crate::{
     rewrite::{self, Copied},
 };
 
+/// For a new table whose query runs first, on the statement's view as it is.
+pub struct Early {
+    pub input: Option<Batches>,
+    /// The DROP of the table that it replaces, which the query may still read.
+    pub drop: Option<Box<Statement>>,
+}
+
 pub async fn create(
     run: &mut Run,
     transaction: &mut Transaction,
     table: Table,
     mut query: Option<Query>,
     on_commit: Option<OnCommit>,
-    replaced: Option<Box<Statement>>,
+    early: Option<Early>,
 ) -> Result<Outcome> {
     let id = run.scope.node.catalog.reserve_table_id().await?;
     // A detached partition keeps its id as its origin.
@@ -34,12 +42,13 @@ pub async fn create(
     }
     transaction.counters.supply(&run.scope.node, &mut table).await?;
     let (table, mut written) = (Arc::new(table), None);
-    if let Some(drop) = replaced {
-        // The query may read the old table, and so runs while that is still there.
+    if let Some(Early { input, drop }) = early {
         if let Some(query) = query.take() {
-            written = Some(run.write(query, table.clone(), None).await?);
+            written = Some(run.write(query, table.clone(), input).await?);
         }
-        Box::pin(crate::statement::perform(run, transaction, *drop)).await?;
+        if let Some(drop) = drop {
+            Box::pin(crate::statement::perform(run, transaction, *drop)).await?;
+        }
     }
     transaction.change(Change::CreateTable(table.clone()));
     // Fails if the name is taken, before any row is computed.

@@ -13,7 +13,13 @@ use shards::Written;
 use sql::{Statement, Step, Write};
 
 use crate::{
-    Outcome, Run, Transaction, keys, replay::Replay, retry::Work, sequences::Drawer, statement::described, tables_read,
+    Outcome, Run, Transaction, keys,
+    replay::Replay,
+    retry::Work,
+    sequences::Drawer,
+    statement::described,
+    tables::{self, Early},
+    tables_read,
 };
 
 /// As `shards::gather` counts it, this much of a step's rows is written into the next query as a list of values.
@@ -98,10 +104,15 @@ pub async fn execute_chain(
                 let rows = Box::pin(StepRows::of(run, query, given)).await?;
                 return described(run, || rows.clone().read(run), &output, columns).await;
             }
+            Statement::CreateTable { table, query: Some(mut query), on_commit, .. } => {
+                let input = feed(&mut query, given).await?;
+                let early = Some(Early { input, drop: None });
+                return Box::pin(tables::create(run, transaction, table, Some(query), on_commit, early)).await;
+            }
             _ => break,
         }
     }
-    Err(Error::internal("a WITH is followed by neither a query nor a write"))
+    Err(Error::internal("a WITH belongs to a statement that cannot have writes in it"))
 }
 
 /// Also gives the answer of the last step.

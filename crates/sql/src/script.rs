@@ -348,6 +348,7 @@ pub fn check_restorable(statement: &Statement, most_bytes: usize) -> Result<()> 
     match statement {
         Statement::Explain { statement, .. } => check_restorable(statement, most_bytes),
         Statement::Steps { steps, .. } => steps.iter().try_for_each(|step| check_restorable(step, most_bytes)),
+        Statement::Chain(parts) => parts.iter().try_for_each(|(part, _)| check_restorable(part, most_bytes)),
         Statement::CreateTable { table, .. } => check_table(table),
         Statement::AlterTable(Some(alteration)) => {
             let added = alteration.dependents.new_partition.clone();

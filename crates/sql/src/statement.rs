@@ -26,7 +26,7 @@ pub enum Statement {
     },
     /// INSERT, UPDATE, DELETE or MERGE.
     Write(Box<Write>),
-    /// The writes of a WITH, and last the query or the write that follows it. None sees what another has done.
+    /// The writes of a WITH, and last the statement that it belongs to. None sees what another has done.
     /// Each comes with the position of the one whose RETURNING is the `Logical::Input` of its first query.
     Chain(Vec<(Statement, Option<usize>)>),
     /// As an INSERT, with a query that reads `Logical::Input`. The client sends `columns`, in that order.

@@ -149,7 +149,7 @@ fn check_apart(statement: &Statement, syntax: &Syntax, earlier: &[(Statement, Op
 
 fn input_of(statement: &Statement) -> Result<Option<usize>> {
     let queries: Vec<&Query> = match statement {
-        Statement::Query { query, .. } => vec![query],
+        Statement::Query { query, .. } | Statement::CreateTable { query: Some(query), .. } => vec![query],
         Statement::Write(write) => write.steps.iter().map(|step| &step.query).chain([&write.query]).collect(),
         _ => return Err(Error::unsupported("this statement beside a write in a WITH")),
     };

@@ -11,7 +11,7 @@ use super::{Syntax, modify::WRITES, reader::Reader};
 #[derive(Debug)]
 pub struct Chain {
     pub links: Vec<Link>,
-    /// A query or a write.
+    /// A query, a write or a CREATE TABLE AS.
     pub last: Syntax,
 }
 
@@ -52,6 +52,19 @@ impl Reader<'_> {
             false => Syntax::Query(self.query()?),
         };
         Ok(Some(Syntax::Chain(Box::new(Chain { links, last }))))
+    }
+
+    /// A query, and the items of its WITH if one of those is a write.
+    pub fn query_after_writes(&mut self) -> Result<(Box<ast::Query>, Option<Vec<Link>>)> {
+        let (links, last) = match self.query_or_write()? {
+            Syntax::Chain(chain) => (Some(chain.links), chain.last),
+            other => (None, other),
+        };
+        if let Syntax::Query(query) = last {
+            Ok((query, links))
+        } else {
+            Err(Error::unsupported("a write inside a query"))
+        }
     }
 
     fn named_write(&mut self) -> Result<Option<Link>> {

@@ -317,7 +317,10 @@ impl Parsed {
     pub fn audited_as(&self) -> Option<&'static str> {
         match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
             _ if !self.writes() => None,
-            Syntax::Chain(_) => None,
+            Syntax::Chain(chain) => {
+                matches!(&chain.last, Syntax::CreateTable { lifetime, .. } if !lifetime.is_temporary)
+                    .then_some("definition")
+            }
             Syntax::Query(_) | Syntax::Insert(_) | Syntax::Merge(_) | Syntax::Modify(_) | Syntax::Replicate(_) => None,
             Syntax::Copy { .. } | Syntax::CopyFromFiles { .. } | Syntax::Refresh { .. } | Syntax::Analyze(_) => None,
             Syntax::User(_) | Syntax::Acl { .. } | Syntax::Policy(..) | Syntax::Location(_) => Some("rights"),

@@ -3,11 +3,17 @@
 use model::Result;
 use sqlparser::ast::{SelectInto, SetExpr};
 
-use super::{Contents, Distributed, Existing, Layout, Lifetime, Name, Syntax};
+use super::{Chain, Contents, Distributed, Existing, Layout, Lifetime, Name, Syntax};
 
 /// An INTO anywhere but in the first SELECT stays where it is, and is refused by the binder.
 pub fn as_create_table(syntax: Syntax) -> Result<Syntax> {
-    let Syntax::Query(mut query) = syntax else { return Ok(syntax) };
+    let mut query = match syntax {
+        Syntax::Query(query) => query,
+        Syntax::Chain(chain) => {
+            return Ok(Syntax::Chain(Box::new(Chain { last: as_create_table(chain.last)?, ..*chain })));
+        }
+        other => return Ok(other),
+    };
     let Some(into) = take_into(&mut query.body) else { return Ok(Syntax::Query(query)) };
     Ok(Syntax::CreateTable {
         name: Name::new(&into.name)?,

@@ -96,6 +96,7 @@ impl Reader<'_> {
         if self.eat("clone") {
             return self.clone_of(name, if_not_exists, lifetime);
         }
+        let mut writes = None;
         let contents = match (self.peek(0), self.peek(1), self.peek(2)) {
             (Token::LParen, Token::RParen, _) => return Err(Error::unsupported("a table with no columns")),
             (Token::LParen, _, after_name) if !matches!(after_name, Token::Comma | Token::RParen) => {
@@ -105,7 +106,8 @@ impl Reader<'_> {
                 let names = self.column_names()?.unwrap_or_default();
                 self.table_clauses(&mut lifetime)?;
                 self.expect("as")?;
-                let query = self.query()?;
+                let query;
+                (query, writes) = self.query_after_writes()?;
                 let with_data = self.with_data();
                 Contents::Query { names, query, with_data }
             }
@@ -114,7 +116,15 @@ impl Reader<'_> {
         self.table_clauses(&mut lifetime)?;
         let mut layout = self.layout()?;
         layout.partition_by = if partition_by.is_some() { partition_by } else { self.partition_key()? };
-        Ok(Syntax::CreateTable { name, existing, contents, layout, lifetime })
+        let may_not_run = if_not_exists || matches!(contents, Contents::Query { with_data: false, .. });
+        let create = Syntax::CreateTable { name, existing, contents, layout, lifetime };
+        match writes {
+            None => Ok(create),
+            Some(_) if may_not_run || or_replace => {
+                Err(Error::unsupported("a write in a WITH, with IF NOT EXISTS, OR REPLACE or WITH NO DATA,"))
+            }
+            Some(links) => Ok(Syntax::Chain(Box::new(super::Chain { links, last: create }))),
+        }
     }
 
     pub fn layout(&mut self) -> Result<Layout> {

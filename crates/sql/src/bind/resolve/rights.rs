@@ -69,6 +69,10 @@ impl Resolver<'_> {
     /// A name was found by the newest USAGE. The snapshot may have to allow that too.
     /// An object that has been moved since takes USAGE on its new schema as well.
     pub fn rely_on_usage(&self, object: &Secured, schema: &str) {
+        // A function reaches nothing that its caller could not name.
+        if self.open_views.last().is_some_and(|it| it.is_function()) && !is_temporary(schema) {
+            return self.need_on_schema(schema, Some(Privileges::USAGE));
+        }
         if !self.open_views.is_empty() || is_temporary(schema) || !may_use(self.schema, schema) {
             return;
         }
