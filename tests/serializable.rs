@@ -47,6 +47,12 @@ async fn a_writer_fails_if_what_it_has_read_has_changed() {
         }
     }
 
+    one.run("CREATE TABLE keyed (k int PRIMARY KEY); INSERT INTO keyed VALUES (1)").await;
+    assert_eq!(one.state(&format!("{SERIALIZABLE}; SAVEPOINT s; INSERT INTO keyed VALUES (1)")).await, "23505");
+    one.run(&format!("ROLLBACK TO s; {write}")).await;
+    other.run("DELETE FROM keyed").await;
+    assert_eq!(one.state("COMMIT").await, "40001");
+
     one.run("SET default_transaction_isolation = 'serializable'").await;
     assert_eq!(one.row("SHOW transaction_isolation").await, "serializable");
     one.run(&format!("BEGIN; SELECT * FROM t; {write}")).await;

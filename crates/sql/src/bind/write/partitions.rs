@@ -26,13 +26,16 @@ use crate::{
 
 impl WriteBinder<'_, '_> {
     pub fn written_table(&mut self, name: &Name) -> Result<Arc<Table>> {
-        self.resolver().table(name).or_else(|error| {
+        let table = self.resolver().table(name).or_else(|error| -> Result<_> {
             let partition = self.resolver().partition_named(name).ok_or(error)?;
             self.queries.check_not_closed(&partition.view)?;
             self.resolver().rely_on_name_of(&partition);
             self.resolver().note_partition_use(&partition.parent, PartitionUse::Names(partition.bound.clone()));
             Ok(self.written_partition.insert(partition).parent.clone())
-        })
+        })?;
+        // Even a write that fails tells of the keys that the table has.
+        self.queries.reads.tables.extend(table.properties.enforced_keys().next().map(|_| table.id));
+        Ok(table)
     }
 
     pub fn written_alias(&self, alias: &Option<String>) -> Option<String> {
