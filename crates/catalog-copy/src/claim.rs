@@ -29,11 +29,23 @@ pub enum Room {
     /// As `Percent`, for a heavy statement that writes a table. Such statements leave tickets and room to queries.
     /// Since `ClusterVersion::V8`.
     Background(u8),
+    /// As `Percent`, for a query that runs within one replica group. The leader may choose another than it was planned for.
+    /// Since `ClusterVersion::V9`.
+    InGroup { group: u8, percent: u8 },
 }
 
 impl Room {
     pub fn is_alone(self) -> bool {
         matches!(self, Self::Alone | Self::Exclusive)
+    }
+
+    pub fn group(self) -> Option<u8> {
+        if let Self::InGroup { group, .. } = self { Some(group) } else { None }
+    }
+
+    /// Moves a query that runs within a group to this one.
+    pub fn in_group(self, group: u8) -> Self {
+        if let Self::InGroup { percent, .. } = self { Self::InGroup { group, percent } } else { self }
     }
 
     pub fn is_background(self) -> bool {
@@ -62,6 +74,8 @@ pub enum Word {
     Granted,
     GiveWay,
     Full,
+    /// In place of `Granted`, to a claim with `Room::InGroup`.
+    GrantedIn(u8),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,8 +105,11 @@ pub struct Layout {
 
 impl Layout {
     /// `members` must be in the order of their ids.
-    pub fn shard_map<'a>(self, members: impl IntoIterator<Item = &'a Member>) -> ShardMap {
-        let nodes: Vec<_> = members.into_iter().filter_map(Member::placeable).collect();
+    pub fn shard_map<'a>(self, members: impl IntoIterator<Item = &'a Member>, version: ClusterVersion) -> ShardMap {
+        let mut nodes: Vec<_> = members.into_iter().filter_map(Member::placeable).collect();
+        if version >= ClusterVersion::V9 {
+            placement::spread_groups(&mut nodes);
+        }
         placement::lay_out(&nodes, self.first_shard, self.generation)
     }
 }

@@ -1,8 +1,11 @@
+mod groups;
+
 use catalog_copy::claim::{Claim, Class, Room, TicketLimits, Word};
 use fairness::{
     ClaimId, FairSemaphore, Limits,
     Standing::{Holding, Waiting},
 };
+use groups::PerGroup;
 use itertools::Itertools;
 use model::{NodeId, TenantId};
 use tokio::sync::watch;
@@ -38,7 +41,7 @@ const LEAST_BACKGROUND_TICKETS: usize = 2;
 /// fewest for its weight. While one tenant holds all, perhaps for ever, there is one more for somebody else. If several do,
 /// that one comes after a wait. Statements that need much memory or spill space also share the `Room`, by the same rules.
 ///
-/// A statement holds one ticket or waits for one, never both, and a ticket is good on every node. So nobody waits for
+/// A statement holds one ticket or waits for one, never both, and a ticket is good on every node that it uses. So nobody waits for
 /// something that a waiter holds. Only the leader knows the queue: its successor hears from holders and waiters again.
 #[derive(Default)]
 pub struct Queue {
@@ -150,9 +153,11 @@ impl Line {
         }
         let waited = self.tickets.waiting();
         while let Some(id) = self.next(lent) {
+            let group = self.group_for(&self.tickets[id]);
             self.tickets.grant(id);
-            self.tickets[id].value.ticks = 0;
-            self.tickets[id].value.word.send_replace(Word::Granted);
+            let claimant = &mut self.tickets[id].value;
+            (claimant.ticks, claimant.room) = (0, group.map_or(claimant.room, |group| claimant.room.in_group(group)));
+            claimant.word.send_replace(group.map_or(Word::Granted, Word::GrantedIn));
         }
         if self.tickets.waiting() < waited {
             self.stuck_ticks = 0;
@@ -164,8 +169,27 @@ impl Line {
         if self.tickets.waiting() == 0 || self.tickets.limits.common == 0 {
             return None;
         }
+        let in_use = self.tickets_in_use();
+        let is_free_in = |group| lent + in_use.of(group) < self.tickets.limits.common;
+        // A ticket that only some groups have goes only to the next in turn, or one for all nodes might never come free.
+        let next = (!is_free_in(None) && is_free_in(Some(in_use.emptiest()))).then(|| self.next_if(true)).flatten();
+        next.filter(|&id| is_free_in(self.group_for(&self.tickets[id]))).or_else(|| self.next_if(is_free_in(None)))
+    }
+
+    fn tickets_in_use(&self) -> PerGroup {
+        PerGroup::sum(self.tickets.claims(Holding).map(|it| (it.value.room, 1)))
+    }
+
+    /// The replica group that the waiter would get now, if it asks for one.
+    fn group_for(&self, waiter: &Entry) -> Option<u8> {
+        let planned = waiter.value.room.group()?;
+        let room = PerGroup::sum(self.tickets.claims(Holding).map(|it| (it.value.room, self.percent(it))));
+        Some(groups::choose(planned, self.percent(waiter), self.tickets_in_use(), room))
+    }
+
+    /// The next waiter, given whether a ticket `is_free`.
+    fn next_if(&self, is_free: bool) -> Option<ClaimId> {
         // Every call for a snapshot comes here, and most of them find the line as the last one left it.
-        let is_free = lent < self.tickets.available();
         let mut waiting = self.tickets.claims(Waiting).map(|it| &it.key).dedup();
         // Writes that hold all tickets let one query in beside them, whoever's it is.
         let only_writes_run = !is_free
@@ -231,10 +255,12 @@ impl Line {
     /// A ticket includes its own part of a node, so only a statement that needs more is counted.
     fn percent(&self, entry: &Entry) -> usize {
         match entry.value.room {
-            Room::Percent(percent) | Room::Background(percent) => match usize::from(percent) {
-                percent if percent * self.tickets.limits.common <= 100 => 0,
-                percent => percent,
-            },
+            Room::Percent(percent) | Room::Background(percent) | Room::InGroup { percent, .. } => {
+                match usize::from(percent) {
+                    percent if percent * self.tickets.limits.common <= 100 => 0,
+                    percent => percent,
+                }
+            }
             Room::Alone | Room::Exclusive => 100,
             Room::Writer => 0,
         }
@@ -247,11 +273,12 @@ impl Line {
         if self.percent(waiter) == 0 {
             return true;
         }
-        let is_passed = |it: &Entry| it.value.room.is_background() && matches!(waiter.value.room, Room::Percent(_));
+        let is_query = matches!(waiter.value.room, Room::Percent(_) | Room::InGroup { .. });
+        let is_passed = |it: &Entry| it.value.room.is_background() && is_query;
         let passed: usize = holders.iter().filter(|it| is_passed(it)).map(|it| self.percent(it)).sum();
         let large = || holders.iter().filter(|it| self.percent(it) > 0 && !is_passed(it));
-        let taken = large().map(|it| self.percent(it)).sum::<usize>() + passed.min(BACKGROUND_PERCENT);
-        let fits = is_next && taken + self.percent(waiter) <= 100;
+        let taken = || PerGroup::sum(large().map(|it| (it.value.room, self.percent(it)))).of(self.group_for(waiter));
+        let fits = is_next && taken() + passed.min(BACKGROUND_PERCENT) + self.percent(waiter) <= 100;
         if waiter.value.room.is_alone() {
             let awaits_short =
                 waiter.value.room == Room::Exclusive && Some(waiter.value.ticks) <= self.oldest_short_ticks;

@@ -45,6 +45,7 @@ const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// rests on them.
 pub struct Ticket {
     class: Class,
+    group: Option<u8>,
     wanted_back: CancellationToken,
     _keeper: AbortOnDropHandle<()>,
 }
@@ -55,6 +56,11 @@ pub struct Loan(Arc<CatalogNode>);
 impl Ticket {
     pub fn class(&self) -> Class {
         self.class
+    }
+
+    /// The replica group that the leader has chosen for the query, if it asked for one.
+    pub fn group(&self) -> Option<u8> {
+        self.group
     }
 
     /// Completes when the holder has overstayed while others wait, if it said that it gives way.
@@ -70,18 +76,19 @@ impl Ticket {
     pub(crate) async fn wait_for(node: Arc<CatalogNode>, claim: Claim) -> Result<Self> {
         let (tell, outcome) = oneshot::channel();
         let ticket = Self::kept(node, claim, Some(tell));
-        outcome.await.map_err(Error::internal)?.map(|()| ticket)
+        outcome.await.map_err(Error::internal)?.map(|group| Self { group, ..ticket })
     }
 
     /// Without a `waiter` it is not asked for, and the leader is only told of it.
     pub(crate) fn kept(node: Arc<CatalogNode>, claim: Claim, waiter: Option<Waiter>) -> Self {
         let (class, wanted_back) = (claim.class, CancellationToken::new());
         let keeper = Keeper { node, claim, waiter, wanted_back: wanted_back.clone() };
-        Self { class, wanted_back, _keeper: AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run())) }
+        Self { class, group: None, wanted_back, _keeper: AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run())) }
     }
 }
 
-type Waiter = oneshot::Sender<Result<()>>;
+/// Hears the ticket's replica group.
+type Waiter = oneshot::Sender<Result<Option<u8>>>;
 
 impl Loan {
     pub fn new(node: Arc<CatalogNode>) -> Self {
@@ -106,7 +113,7 @@ impl Ticket {
             drop(loan);
             keeper.run().await;
         });
-        Ticket { class, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
+        Ticket { class, group: None, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
     }
 }
 
@@ -146,7 +153,7 @@ impl Keeper {
             // Only a node that a majority still follows answers this.
             let found = self.node.client.ask::<()>(Request::Renew { oldest_pin: None, intents: Vec::new() }).await;
             if found.is_err() && self.waiter.is_some() {
-                return self.tell(found);
+                return self.tell(found.map(|()| None));
             }
         }
     }
@@ -159,18 +166,19 @@ impl Keeper {
             match model::decode(&word)? {
                 Word::Wait => continue,
                 Word::Granted => {}
+                Word::GrantedIn(group) => self.claim.room = self.claim.room.in_group(group),
                 Word::GiveWay => self.wanted_back.cancel(),
                 Word::Full => {
                     let error = Error::new(SqlState::INSUFFICIENT_RESOURCES, "too many statements are waiting to run");
                     return Ok(Some(error.with_hint("Try again later, or give the nodes more memory.")));
                 }
             }
-            self.tell(Ok(()));
+            self.tell(Ok(self.claim.room.group()));
         }
         Ok(None)
     }
 
-    fn tell(&mut self, outcome: Result<()>) {
+    fn tell(&mut self, outcome: Result<Option<u8>>) {
         if let Some(waiter) = self.waiter.take() {
             // A waiter that has left is about to end this task.
             let _ = waiter.send(outcome);

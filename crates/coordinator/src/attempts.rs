@@ -169,7 +169,7 @@ impl Run {
         }
     }
 
-    /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short.
+    /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short and its replica group stands.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
         if planned.is_light() {
             self.ticket.take_on_credit();
@@ -185,11 +185,14 @@ impl Run {
                 &self.scope.node.governor,
                 planned.planner.writes(),
             );
+            planned.replica_group().into_iter().for_each(|group| self.ticket.expect_in_group(group));
         }
         let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
         if let Ok(ticket) = timeout(kept_for, &mut admitted).await {
-            return Ok((ticket?, Some(planned)));
+            let ticket = ticket?;
+            let has_moved = ticket.group().zip(planned.replica_group()).is_some_and(|(given, own)| given != own);
+            return Ok((ticket, (!has_moved).then_some(planned)));
         }
         drop((planned, place));
         Ok((admitted.await?, None))

@@ -46,7 +46,8 @@ impl Run {
         if nodes < LEAST_NODES || !is_allowed || !matches!(goal, Goal::Answer) || self.has_tried_a_group {
             return Ok(None);
         }
-        let group = self.least_busy_group(all);
+        let granted = self.ticket.group().and_then(|group| self.scope.node.groups_in_use.0.get(usize::from(group)));
+        let group = granted.cloned().unwrap_or_else(|| self.least_busy_group(all));
         let assignment = all.within(Some(*group))?;
         let spared_nodes = nodes.saturating_sub(assignment.owners().len()) as f64;
         let mut planned = self.plan_on(query, goal, assignment)?;
@@ -72,7 +73,7 @@ impl Run {
     }
 
     /// Of equally busy groups it takes this node's own. Then a lone client always finds warm caches, and clients of
-    /// different nodes use different groups.
+    /// different nodes use different groups. A heavy query is then moved by the leader, which sees those of all nodes.
     fn least_busy_group(&self, all: &Assignments) -> Arc<u8> {
         let me = self.scope.node.catalog.me();
         let is_own = |group: u8| all.within(Some(group)).is_ok_and(|it| it.owners().binary_search(&me).is_ok());

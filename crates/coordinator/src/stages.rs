@@ -37,6 +37,11 @@ pub struct Planned {
 }
 
 impl Planned {
+    /// `group` may also be the code of a reassignment, which runs on all nodes.
+    pub(crate) fn replica_group(&self) -> Option<u8> {
+        self.group.as_deref().copied().filter(|&group| usize::from(group) < executor::REPLICA_GROUPS)
+    }
+
     /// Whether it is a point plan that takes less of any node than a place in the cluster's queue does of the leader.
     pub fn is_light(&self) -> bool {
         let fetch = |plan: &Plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch.is_light) } else { None };

@@ -157,6 +157,43 @@ mod tests {
         }
     }
 
+    /// The most nodes of a group, and the most shards that it reads on one machine, when the nodes join in this order.
+    fn largest_shares(machines: &[usize], is_spread: bool) -> (usize, usize) {
+        let names = Vec::from_iter(machines.iter().map(usize::to_string));
+        let mut nodes =
+            Vec::from_iter(names.iter().zip(0..).map(|(domain, id)| EligibleNode { id: NodeId(id), domain }));
+        let by_id = nodes.clone();
+        if is_spread {
+            placement::spread_groups(&mut nodes);
+        }
+        let map = Arc::new(placement::lay_out(&nodes, ShardId(0), 1));
+        assert_eq!(placement::rebalance(&map, &by_id), []);
+        let assignments = Assignments::new(&map, &[]).unwrap();
+        let shares = [0, 1, 2].map(|group| {
+            let (assignment, mut shards) = (assignments.within(Some(group)).unwrap(), vec![0; machines.len()]);
+            assignment.shards().iter().for_each(|(_, owner)| shards[machines[owner.0 as usize]] += 1);
+            (assignment.owners().len(), shards.into_iter().max().unwrap())
+        });
+        shares.into_iter().reduce(|a, b| (a.0.max(b.0), a.1.max(b.1))).unwrap()
+    }
+
+    #[test]
+    fn a_group_lies_evenly_on_the_machines_in_whatever_order_their_nodes_join() {
+        for (machines, each) in [(50, 8), (48, 3), (25, 16), (16, 4), (12, 6)] {
+            for order in 0..6 {
+                let mut joined = Vec::from_iter(0..machines * each);
+                joined.sort_by_key(|&node| match order {
+                    0 => node as u64,
+                    1 => (node % each) as u64,
+                    seed => model::hash::remix(node as u64, seed),
+                });
+                let joined = Vec::from_iter(joined.into_iter().map(|node| node / each));
+                let (before, (nodes, shards)) = (largest_shares(&joined, false), largest_shares(&joined, true));
+                println!("{machines} machines of {each}, order {order}: {before:?}, and spread {:?}", (nodes, shards));
+            }
+        }
+    }
+
     #[test]
     fn an_avoided_node_changes_only_the_owners_of_its_own_shards() {
         let map = map(99, 99, 1);

@@ -12,8 +12,14 @@ use std::{
 
 use crate::ceiling::Ceiling;
 
-/// A look takes a few microseconds, and one thread can touch about 2 MB in this time.
+/// A look takes a few microseconds, and many more on a node whose caches are cold.
 const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// What one thread can touch in `LOOK_EVERY`.
+const BYTES_PER_THREAD: usize = 2 << 20;
+
+/// A process that could not reach `SPILL_PERCENT` before some looks skips them, but waits no more periods than this (journal 3242).
+const MOST_PERIODS: usize = 8;
 
 /// A canceled query has this long to give its memory back before the next one is canceled.
 const CANCEL_EVERY: Duration = Duration::from_millis(100);
@@ -52,7 +58,9 @@ pub struct Backstop {
     count_free_bytes: fn(usize) -> usize,
     /// The last count, and when it was made.
     free_bytes: Option<(usize, Instant)>,
-    looked_at: Instant,
+    /// By how much the process can grow in `LOOK_EVERY`.
+    growth_bytes: usize,
+    due_at: Instant,
     canceled_at: Option<Instant>,
     withheld_bytes: usize,
 }
@@ -90,21 +98,31 @@ impl Backstop {
         resident_bytes: impl FnMut() -> usize + Send + 'static,
         release_free_pages: fn(),
     ) -> Self {
-        let (resident_bytes, looked_at) = (Box::new(resident_bytes), Instant::now() - LOOK_EVERY);
         Self {
             budget_bytes,
-            resident_bytes,
+            resident_bytes: Box::new(resident_bytes),
             release_free_pages,
             count_free_bytes: |_| 0,
             free_bytes: None,
-            looked_at,
+            growth_bytes: usize::MAX,
+            due_at: Instant::now(),
             canceled_at: None,
             withheld_bytes: 0,
         }
     }
 
+    /// For a node that works on rows with so many threads. One more reads its sockets.
+    pub fn for_threads(self, threads: usize) -> Self {
+        Self { growth_bytes: (threads + 1) * BYTES_PER_THREAD, ..self }
+    }
+
     pub(crate) fn is_due(&self) -> bool {
-        self.looked_at.elapsed() >= LOOK_EVERY
+        Instant::now() >= self.due_at
+    }
+
+    fn time_to_next_look(&self, resident_bytes: usize) -> Duration {
+        let headroom_bytes = (self.budget_bytes / 100 * SPILL_PERCENT).saturating_sub(resident_bytes);
+        LOOK_EVERY * (headroom_bytes / self.growth_bytes).clamp(1, MOST_PERIODS) as u32
     }
 
     /// Whether the process could grow by this much before a query would be canceled.
@@ -129,6 +147,7 @@ impl Backstop {
         // What the process would hold if the whole pool were reserved.
         let at_worst = |resident: usize| resident.saturating_sub(reserved_bytes) + pool_bytes;
         let mut resident_bytes = (self.resident_bytes)();
+        let pause = self.time_to_next_look(resident_bytes);
         // Free pages that the allocator keeps are no reason to spill.
         let most_bytes = spill_bytes + self.withheld_bytes;
         if at_worst(resident_bytes) > most_bytes && resident_bytes <= part(FREE_PAGES_PERCENT) {
@@ -142,12 +161,13 @@ impl Backstop {
         }
         let excess_bytes = (at_worst(resident_bytes) + margin_bytes).saturating_sub(spill_bytes);
         self.withheld_bytes = if has_risen { excess_bytes } else { excess_bytes.min(self.withheld_bytes) };
-        self.looked_at = Instant::now();
+        let now = Instant::now();
+        self.due_at = now + pause;
 
         let cancel_largest =
             resident_bytes > cancel_bytes && self.canceled_at.is_none_or(|at| at.elapsed() >= CANCEL_EVERY);
         if cancel_largest {
-            self.canceled_at = Some(self.looked_at);
+            self.canceled_at = Some(now);
         }
         Verdict { withheld_bytes: self.withheld_bytes, stop_admitting: resident_bytes > spill_bytes, cancel_largest }
     }
@@ -177,6 +197,16 @@ mod tests {
         assert_eq!(look(&[60, 60]), (15, false, false));
         assert_eq!(look(&[85, 85]), (40, true, false));
         assert_eq!(look(&[95, 95]), (50, true, true));
+    }
+
+    #[test]
+    fn looks_are_rare_only_while_the_threads_could_not_fill_the_budget_between_two() {
+        let millis = |threads, resident_mib: usize| {
+            let backstop = Backstop::new(128 << 20, || 0, || {}).for_threads(threads);
+            backstop.time_to_next_look(resident_mib << 20).as_millis()
+        };
+        assert_eq!([20, 45, 90, 100, 120].map(|resident| millis(1, resident)), [8, 8, 3, 1, 1]);
+        assert_eq!([4, 32].map(|threads| millis(threads, 45)), [5, 1]);
     }
 
     #[test]

@@ -13,8 +13,11 @@ use std::{
 use nix::libc;
 
 /// Reading a thread's CPU time is a system call. Reading the wall clock is not, but it also counts the time for which
-/// the thread was off its core. So the wall clock stands in for this long after each true reading (journal 1121).
-const TRUE_READING_EVERY: Duration = Duration::from_micros(200);
+/// the thread was off its core. So the wall clock stands in only for steps shorter than this (journal 1121).
+const LONGEST_ESTIMATED_STEP: Duration = Duration::from_micros(200);
+
+/// And for no more than this much of them in a row (journal 3242).
+const TRUE_READING_EVERY: Duration = Duration::from_millis(2);
 
 /// The CPU time of one piece of work, on however many threads. Tasks that the work spawns for its `Caller` count too.
 ///
@@ -26,6 +29,7 @@ thread_local! {
     static CURRENT: RefCell<Option<CpuMeter>> = const { RefCell::new(None) };
     /// When the thread's CPU time was last read, and what it was.
     static TRUE_READING: Cell<(Instant, Duration)> = Cell::new((Instant::now(), thread_cpu_time()));
+    static ESTIMATED_AT: Cell<Instant> = Cell::new(Instant::now());
     static CHARGED_UNTIL: Cell<Duration> = const { Cell::new(Duration::ZERO) };
 }
 
@@ -90,7 +94,7 @@ fn switch_to(next: Option<CpuMeter>) -> Option<CpuMeter> {
 
 pub(crate) fn estimated_cpu_time() -> Duration {
     let ((read_at, reading), now) = (TRUE_READING.get(), Instant::now());
-    if now - read_at < TRUE_READING_EVERY {
+    if now - ESTIMATED_AT.replace(now) < LONGEST_ESTIMATED_STEP && now - read_at < TRUE_READING_EVERY {
         return reading + (now - read_at);
     }
     let reading = thread_cpu_time();

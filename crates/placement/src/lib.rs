@@ -3,12 +3,14 @@
 //! It must never know SQL, and does no I/O. Every node that asks the same question gets the same answer.
 
 mod layout;
+mod ring;
 #[cfg(test)]
 mod tests;
 mod voters;
 
 use layout::Layout;
 use model::{NodeId, Replica, Shard, ShardId, ShardMap};
+pub use ring::spread_groups;
 pub use voters::{MAX_VOTERS, choose_standbys, choose_voters};
 
 /// Two replicas may be lost, and a write needs only two to go on.

@@ -73,6 +73,20 @@ impl AdmissionTicket {
         }
     }
 
+    /// After `expect`, for a query that needs all that only on the nodes of one replica group.
+    pub fn expect_in_group(&mut self, group: u8) {
+        if let Room::Percent(percent) = self.room
+            && self.catalog.latest().cluster_version() >= ClusterVersion::V9
+        {
+            self.room = Room::InGroup { group, percent };
+        }
+    }
+
+    /// The replica group that the ticket in hand is for.
+    pub fn group(&self) -> Option<u8> {
+        self.granted.as_ref()?.group()
+    }
+
     /// If the statement has failed only for want of room beside others, it gives its ticket back, and the next is one to run alone.
     pub fn ask_to_run_alone(&mut self, error: &Error, plan_bytes: usize) -> bool {
         let may_wait =

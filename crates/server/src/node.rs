@@ -216,7 +216,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     ownership::check(&catalog_dir, &segments_dir)?;
     let governor = Governor::new(memory_bytes / 100 * POOL_PERCENT, data_dir.join("spill"))?;
     files::prepare_node(&data_dir, secret.as_deref(), governor.pool_bytes(), threads);
-    backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop));
+    backstop.into_iter().for_each(|backstop| governor.set_backstop(backstop.for_threads(threads)));
     match spill_bytes {
         Some(bytes) => governor.set_spill_quota(bytes),
         None => governor.limit_spill_by_free_space(),

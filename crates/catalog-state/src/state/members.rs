@@ -189,7 +189,8 @@ impl State {
         if draft.shards(&self.records).next().is_some() {
             return Ok(());
         }
-        let map = draft.layout(&self.records).copied().unwrap_or_default().shard_map(draft.members(&self.records));
+        let layout = draft.layout(&self.records).copied().unwrap_or_default();
+        let map = layout.shard_map(draft.members(&self.records), self.cluster_version());
         let lasts = map.shards.iter().skip(1).map(|next| next.start - 1).chain([u64::MAX]);
         for (shard, last) in map.shards.iter().zip(lasts) {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);
