@@ -175,7 +175,7 @@ impl Run {
 
     pub(crate) async fn plan_only(&mut self, (query, goal): (Query, Goal)) -> Result<()> {
         self.fetch_statistics(&query).await;
-        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), self.view.down())?;
+        let all = self.scope.node.executor.assignments(&self.view.snapshot, self.view.down())?;
         let explain = |run: &Self| {
             let group = run.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
             run.scope.watched(|| {

@@ -64,7 +64,7 @@ impl Judge for Watching<'_> {
 
 impl Run {
     pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
-        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), avoided)?;
+        let all = self.scope.node.executor.assignments(&self.view.snapshot, avoided)?;
         self.plan_for_few_nodes(query, goal, &all)?
             .map_or_else(|| self.plan_on_all_nodes(query, goal, &all, avoided), Ok)
     }

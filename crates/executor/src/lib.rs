@@ -44,12 +44,12 @@ use std::{
 pub use alarm::Judge;
 pub use answer::Answer;
 pub use attempt::{Attempt, Ended, Finished};
-use catalog::Catalog;
+use catalog::{Catalog, Snapshot};
 use exchange::Exchanges;
 pub use load::{Loads, MOST_HOT_SHARDS};
 use memory::{Account, Governor};
 pub use message::Terms;
-use model::{AttemptId, NodeId, Result, ShardMap};
+use model::{AttemptId, NodeId, Result};
 use parking_lot::Mutex;
 use participant::Participant;
 pub use progress::Progress;
@@ -86,11 +86,13 @@ struct ExecutorState {
 }
 
 impl ExecutorState {
-    fn assignments(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
-        if let Some(last) = self.last_assignments.lock().as_ref().filter(|last| last.follow_from(map, avoided)) {
+    fn assignments(&self, snapshot: &Snapshot, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
+        let (map, version) = (snapshot.shard_map(), snapshot.cluster_version());
+        if let Some(last) = self.last_assignments.lock().as_ref().filter(|last| last.follow_from(map, avoided, version))
+        {
             return Ok(last.clone());
         }
-        let assignments = Arc::new(Assignments::new(map, avoided)?);
+        let assignments = Arc::new(Assignments::new(map, avoided, version)?);
         *self.last_assignments.lock() = Some(assignments.clone());
         Ok(assignments)
     }
@@ -137,8 +139,8 @@ impl Executor {
         Self(node.clone())
     }
 
-    pub fn assignments(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
-        self.0.assignments(map, avoided)
+    pub fn assignments(&self, snapshot: &Snapshot, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
+        self.0.assignments(snapshot, avoided)
     }
 
     pub fn loads(&self) -> Loads {

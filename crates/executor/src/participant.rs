@@ -59,7 +59,7 @@ impl Participant {
         account: Account,
         listings: Option<Reservation>,
     ) -> Result<Arc<Self>> {
-        let assignment = node.assignments(snapshot.shard_map(), &terms.avoided)?.within(terms.replica_group)?;
+        let assignment = node.assignments(&snapshot, &terms.avoided)?.within(terms.replica_group)?;
         node.shards.suspect(&terms.avoided);
         if terms.class == Class::Short {
             node.governor.note_short_statement();

@@ -5,11 +5,12 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::BTreeMap,
     sync::{Arc, OnceLock},
 };
 
-use model::{Assignment, Error, NodeId, Result, ShardMap};
+use itertools::Itertools;
+use model::{Assignment, ClusterVersion, Error, NodeId, Result, ShardMap};
 
 pub const REPLICA_GROUPS: usize = 3;
 
@@ -17,19 +18,20 @@ pub const REPLICA_GROUPS: usize = 3;
 pub struct Assignments {
     map: Arc<ShardMap>,
     avoided: Vec<NodeId>,
+    version: ClusterVersion,
     /// Each shard on its first replica, which spreads them over all nodes.
     pub widest: Arc<Assignment>,
     groups: OnceLock<[Arc<Assignment>; REPLICA_GROUPS]>,
 }
 
 impl Assignments {
-    pub(crate) fn new(map: &Arc<ShardMap>, avoided: &[NodeId]) -> Result<Self> {
+    pub(crate) fn new(map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> Result<Self> {
         let widest = Arc::new(Assignment::new(map, avoided)?);
-        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), widest, groups: OnceLock::new() })
+        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), version, widest, groups: OnceLock::new() })
     }
 
-    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, avoided: &[NodeId]) -> bool {
-        Arc::ptr_eq(&self.map, map) && self.avoided == avoided
+    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> bool {
+        Arc::ptr_eq(&self.map, map) && self.avoided == avoided && self.version == version
     }
 
     pub fn within(&self, group: Option<u8>) -> Result<Arc<Assignment>> {
@@ -37,7 +39,8 @@ impl Assignments {
         if let Some(reassignment) = crate::Reassignment::of_code(group) {
             return Ok(Arc::new(reassignment.apply(&self.widest, &self.map, &self.avoided)));
         }
-        let groups = self.groups.get_or_init(|| members(&self.map).map(|members| Arc::new(self.among(members))));
+        let members = || members(&self.map, self.version >= ClusterVersion::V9);
+        let groups = self.groups.get_or_init(|| members().map(|members| Arc::new(self.among(members))));
         groups.get(usize::from(group)).cloned().ok_or_else(|| Error::internal("there is no such replica group"))
     }
 
@@ -62,15 +65,18 @@ struct Holder {
     groups: usize,
 }
 
-fn members(map: &ShardMap) -> [Vec<NodeId>; REPLICA_GROUPS] {
+fn members(map: &ShardMap, follows_neighbours: bool) -> [Vec<NodeId>; REPLICA_GROUPS] {
     let mut shards_of = BTreeMap::<NodeId, Vec<usize>>::new();
     for (position, shard) in map.shards.iter().enumerate() {
         shard.replicas.iter().for_each(|replica| shards_of.entry(replica.node).or_default().push(position));
     }
-    // Ties go to the lowest id, since replicas were first dealt out in that order.
     let mut holders = Vec::from_iter(shards_of.into_iter().map(|(node, shards)| Holder { node, shards, groups: 0 }));
+    let mut holders_of = vec![Vec::new(); map.shards.len()];
+    for (place, holder) in holders.iter().enumerate() {
+        holder.shards.iter().for_each(|&shard| holders_of[shard].push(place));
+    }
     std::array::from_fn(|_| {
-        let chosen = cover(&holders, map.shards.len());
+        let chosen = cover(&holders, &holders_of, follows_neighbours);
         chosen.iter().for_each(|&place| holders[place].groups += 1);
         chosen.into_iter().map(|place| holders[place].node).collect()
     })
@@ -78,22 +84,37 @@ fn members(map: &ShardMap) -> [Vec<NodeId>; REPLICA_GROUPS] {
 
 /// The greedy set cover: again and again, the holder whose shards the chosen ones most often lack. One that is in a
 /// group already counts for less, so that the groups share few nodes.
-fn cover(holders: &[Holder], shards: usize) -> Vec<usize> {
-    let (mut replicas, mut chosen) = (vec![0_u8; shards], Vec::new());
-    let bid = |place: usize, replicas: &[u8]| {
+///
+/// If it `follows_neighbours`, a tie goes to the holder with most shards whose other holders would all be partly wasted.
+/// That finds the layout's stride in whatever order the nodes were dealt their shards. Other ties go to the lowest id.
+fn cover(holders: &[Holder], holders_of: &[Vec<usize>], follows_neighbours: bool) -> Vec<usize> {
+    let (mut replicas, mut chosen) = (vec![0_u8; holders_of.len()], Vec::new());
+    let mut lacking = Vec::from_iter(holders.iter().map(|holder| holder.shards.len()));
+    let mut is_spoilt = Vec::from_iter(holders.iter().map(|holder| holder.groups > 0));
+    let mut is_last_hope = vec![false; holders_of.len()];
+    let mut last_hopes = vec![0; holders.len()];
+    let bid = |place: usize, lacking: &[usize]| {
         let Holder { shards, groups, .. } = &holders[place];
-        let lacking = shards.iter().filter(|&&shard| replicas[shard] == 0).count();
-        ((1000 * lacking).div_ceil(shards.len()) << (REPLICA_GROUPS - groups), Reverse(place))
+        (1000 * lacking[place]).div_ceil(shards.len()) << (REPLICA_GROUPS - groups)
     };
-    // A bid only ever falls, so it need not be renewed until it is the highest.
-    let mut bids: BinaryHeap<_> = (0..holders.len()).map(|place| bid(place, &replicas)).collect();
-    while let Some(old @ (1.., Reverse(place))) = bids.pop() {
-        let new = bid(place, &replicas);
-        if new < old {
-            bids.push(new);
-        } else {
-            holders[place].shards.iter().for_each(|&shard| replicas[shard] += 1);
-            chosen.push(place);
+    let mut bids = Vec::from_iter((0..holders.len()).map(|place| bid(place, &lacking)));
+    while let Some((1.., _, Reverse(place))) =
+        (0..holders.len()).map(|at| (bids[at], last_hopes[at], Reverse(at))).max()
+    {
+        chosen.push(place);
+        let mut spoilt = Vec::new();
+        for &shard in &holders[place].shards {
+            replicas[shard] += 1;
+            for &other in holders_of[shard].iter().filter(|_| replicas[shard] == 1) {
+                lacking[other] -= 1;
+                bids[other] = bid(other, &lacking);
+                spoilt.extend((!std::mem::replace(&mut is_spoilt[other], true)).then_some(other));
+            }
+        }
+        for &shard in spoilt.iter().flat_map(|&other| &holders[other].shards).filter(|_| follows_neighbours) {
+            if let Ok(&last) = holders_of[shard].iter().filter(|&&other| !is_spoilt[other]).exactly_one() {
+                last_hopes[last] += usize::from(!std::mem::replace(&mut is_last_hope[shard], true));
+            }
         }
     }
     chosen.retain(|&place| {
@@ -128,7 +149,11 @@ mod tests {
 
     /// Also checks that every owner has a replica, and is not avoided.
     fn owners(map: &Arc<ShardMap>, avoided: &[NodeId]) -> [Vec<NodeId>; 3] {
-        let assignments = Assignments::new(map, avoided).unwrap();
+        owners_at(ClusterVersion::NEWEST, map, avoided)
+    }
+
+    fn owners_at(version: ClusterVersion, map: &Arc<ShardMap>, avoided: &[NodeId]) -> [Vec<NodeId>; 3] {
+        let assignments = Assignments::new(map, avoided, version).unwrap();
         [0, 1, 2].map(|group| {
             let assignment = assignments.within(Some(group)).unwrap();
             assert!(assignment.shards().iter().map(|it| it.0).eq(map.shards.iter().map(|it| it.id)));
@@ -157,18 +182,33 @@ mod tests {
         }
     }
 
-    /// The most nodes of a group, and the most shards that it reads on one machine, when the nodes join in this order.
-    fn largest_shares(machines: &[usize], is_spread: bool) -> (usize, usize) {
+    /// The nodes of an earlier release work these out too, and must agree.
+    #[test]
+    fn the_groups_of_an_older_cluster_stay_as_they_were() {
+        for (first, all, sizes) in
+            [(400, 400, [137; 3]), (32, 32, [14; 3]), (360, 400, [167, 167, 163]), (50, 200, [100; 3])]
+        {
+            let groups = owners_at(ClusterVersion::V8, &map(first, all, 1), &[]);
+            assert_eq!(groups.each_ref().map(Vec::len), sizes);
+        }
+    }
+
+    /// The most nodes of a group, and the most shards that one reads on a machine, if nodes join from these `machines`.
+    fn largest_shares(machines: &[usize], version: ClusterVersion) -> (usize, usize) {
         let names = Vec::from_iter(machines.iter().map(usize::to_string));
-        let mut nodes =
-            Vec::from_iter(names.iter().zip(0..).map(|(domain, id)| EligibleNode { id: NodeId(id), domain }));
-        let by_id = nodes.clone();
-        if is_spread {
+        let by_id = Vec::from_iter(names.iter().zip(0..).map(|(domain, id)| EligibleNode { id: NodeId(id), domain }));
+        let mut nodes = by_id.clone();
+        if version >= ClusterVersion::V9 {
             placement::spread_groups(&mut nodes);
         }
-        let map = Arc::new(placement::lay_out(&nodes, ShardId(0), 1));
+        let mut map = placement::lay_out(&nodes, ShardId(0), 1);
         assert_eq!(placement::rebalance(&map, &by_id), []);
-        let assignments = Assignments::new(&map, &[]).unwrap();
+        let voters = Vec::from_iter(placement::choose_voters(&by_id, &BTreeSet::new()));
+        for step in placement::rebalance_around(&map, &by_id, &[], &voters) {
+            map.shards[step.shard.0 as usize].replicas =
+                step.to.iter().map(|&node| Replica { node, generation: 1 }).collect();
+        }
+        let assignments = Assignments::new(&Arc::new(map), &[], version).unwrap();
         let shares = [0, 1, 2].map(|group| {
             let (assignment, mut shards) = (assignments.within(Some(group)).unwrap(), vec![0; machines.len()]);
             assignment.shards().iter().for_each(|(_, owner)| shards[machines[owner.0 as usize]] += 1);
@@ -179,7 +219,8 @@ mod tests {
 
     #[test]
     fn a_group_lies_evenly_on_the_machines_in_whatever_order_their_nodes_join() {
-        for (machines, each) in [(50, 8), (48, 3), (25, 16), (16, 4), (12, 6)] {
+        let mut misses = Vec::new();
+        for (machines, each) in [(50, 8), (48, 8), (48, 3), (25, 16), (16, 4), (12, 6)] {
             for order in 0..6 {
                 let mut joined = Vec::from_iter(0..machines * each);
                 joined.sort_by_key(|&node| match order {
@@ -188,10 +229,17 @@ mod tests {
                     seed => model::hash::remix(node as u64, seed),
                 });
                 let joined = Vec::from_iter(joined.into_iter().map(|node| node / each));
-                let (before, (nodes, shards)) = (largest_shares(&joined, false), largest_shares(&joined, true));
-                println!("{machines} machines of {each}, order {order}: {before:?}, and spread {:?}", (nodes, shards));
+                let [before, (nodes, shards)] =
+                    [ClusterVersion::V8, ClusterVersion::V9].map(|it| largest_shares(&joined, it));
+                println!("{machines} machines of {each}, order {order}: {before:?}, and then {:?}", (nodes, shards));
+                // A few nodes that close the ring, or stand in for voters, are in two groups.
+                let most_shards = (each.div_ceil(REPLICA_GROUPS) + 1) * REPLICA_GROUPS * placement::SHARDS_PER_NODE;
+                if nodes > joined.len() / REPLICA_GROUPS + 8 || shards >= most_shards {
+                    misses.push((machines, each, order));
+                }
             }
         }
+        assert_eq!(misses, []);
     }
 
     #[test]

@@ -12,20 +12,35 @@ use crate::{EligibleNode, REPLICAS, SHARDS_PER_NODE};
 const LEAST_DOMAINS: usize = REPLICAS * SHARDS_PER_NODE;
 
 /// Reorders the nodes so that each domain has as many in every replica group, give or take one.
-///
-/// Nodes only change places within their triple, since groups are found by walking along the ids.
 pub fn spread_groups(nodes: &mut [EligibleNode]) {
-    let mut by_domain = BTreeMap::<&str, Vec<usize>>::new();
-    let in_whole_triples = nodes.len() / REPLICAS * REPLICAS;
-    for (at, node) in nodes[..in_whole_triples].iter().enumerate() {
-        by_domain.entry(node.domain).or_default().push(at);
-    }
-    if by_domain.len() < LEAST_DOMAINS {
+    let domains = by_domain(nodes);
+    if domains.len() < LEAST_DOMAINS {
         return;
     }
+    // Neighbours share shards, so each domain's nodes lie as far apart as they can.
+    let apart = |own: &Vec<usize>| {
+        let place = |(rank, &at): (usize, &usize)| ((2 * rank + 1) * nodes.len() / own.len(), own[0], at);
+        Vec::from_iter(own.iter().enumerate().map(place))
+    };
+    let mut places = Vec::from_iter(domains.values().flat_map(apart));
+    places.sort_unstable();
+    let interleaved = Vec::from_iter(places.into_iter().map(|(.., at)| nodes[at]));
+    nodes.copy_from_slice(&interleaved);
+    reorder_triples(nodes);
+}
+
+fn by_domain<'a>(nodes: &[EligibleNode<'a>]) -> BTreeMap<&'a str, Vec<usize>> {
+    let mut domains = BTreeMap::<_, Vec<_>>::new();
+    nodes.iter().enumerate().for_each(|(at, node)| domains.entry(node.domain).or_default().push(at));
+    domains
+}
+
+/// Three nodes in a row are in three groups, in whichever order they stand.
+fn reorder_triples(nodes: &mut [EligibleNode]) {
+    let in_whole_triples = nodes.len() / REPLICAS * REPLICAS;
     let mut colouring =
         Colouring { ends: vec![[0; 2]; in_whole_triples], sets: vec![[None; REPLICAS]; nodes.len() / REPLICAS] };
-    for siblings in by_domain.values().flat_map(|own| own.chunks(REPLICAS)) {
+    for siblings in by_domain(&nodes[..in_whole_triples]).values().flat_map(|own| own.chunks(REPLICAS)) {
         siblings.iter().for_each(|&node| colouring.ends[node] = [node / REPLICAS, colouring.sets.len()]);
         colouring.sets.push([None; REPLICAS]);
     }
@@ -78,18 +93,18 @@ mod tests {
 
     proptest! {
         #[test]
-        fn every_domain_is_shared_evenly_and_no_node_leaves_its_triple(domains in prop::collection::vec(0..30usize, 0..300)) {
+        fn every_domain_is_shared_evenly_and_few_domains_change_nothing(domains in prop::collection::vec(0..30usize, 0..300)) {
             let names = Vec::from_iter(domains.iter().map(usize::to_string));
             let mut nodes = Vec::from_iter(names.iter().zip(0..).map(|(domain, id)| EligibleNode { id: NodeId(id), domain }));
             spread_groups(&mut nodes);
             let ids = Vec::from_iter(nodes.iter().map(|node| node.id.0 as usize));
-            prop_assert!(ids.iter().enumerate().all(|(at, id)| at / REPLICAS == id / REPLICAS && !ids[..at].contains(id)));
+            prop_assert!((0..domains.len()).all(|id| ids.contains(&id)));
 
             let mut counts = BTreeMap::<_, [usize; REPLICAS]>::new();
             for (at, node) in nodes.chunks_exact(REPLICAS).flatten().enumerate() {
                 counts.entry(node.domain).or_default()[at % REPLICAS] += 1;
             }
-            if counts.len() < LEAST_DOMAINS {
+            if by_domain(&nodes).len() < LEAST_DOMAINS {
                 prop_assert!(ids.is_sorted());
             } else {
                 prop_assert!(counts.values().all(|own| own.iter().max().unwrap() - own.iter().min().unwrap() <= 1));
