@@ -152,7 +152,7 @@ impl Layout {
         }
     }
 
-    /// It prefers two nodes that are on the same stride, as `fill` has it.
+    /// It prefers two replicas that are on the same stride, as `fill` has dealt them.
     fn best_trade(&self, shard: usize, is_among: &[bool]) -> Option<(usize, usize, usize)> {
         let own = &self.shards[shard];
         let may_take = |holders: &[usize], place: usize, node: usize| {
@@ -170,10 +170,11 @@ impl Layout {
             let (from, to) = nodes(trade);
             may_take(&own.holders, place, to) && may_take(&self.shards[other].holders, at, from)
         };
-        trades.filter(is_legal).min_by_key(|trade @ &(place, _, at)| {
-            let (from, to) = nodes(trade);
-            (from % REPLICAS != to % REPLICAS, Reverse(place.min(at)))
-        })
+        let stride_of = |shard: usize, place: usize| (shard % self.ids.len() + place) % REPLICAS;
+        let rank = |&(place, other, at): &(usize, usize, usize)| {
+            (stride_of(shard, place) != stride_of(other, at), Reverse(place.min(at)))
+        };
+        trades.filter(is_legal).min_by_key(rank)
     }
 
     /// Evens out reads by reordering each shard's replicas, which moves no data.
