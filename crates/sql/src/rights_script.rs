@@ -43,8 +43,9 @@ pub fn role_additions(role: &Role, roles: &Roles) -> String {
 
 /// `name` is SQL already.
 pub fn relation_rights(name: &str, properties: &Properties, columns: &[TableColumn], roles: &Roles) -> String {
-    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { "TABLE" });
-    let owner = format!("ALTER TABLE {name} OWNER TO {}", role_text(roles, acl.owner));
+    let altered = if properties.signature.is_some() { "FUNCTION" } else { "TABLE" };
+    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { altered });
+    let owner = format!("ALTER {altered} {name} OWNER TO {}", role_text(roles, acl.owner));
     let object = format!("{kind} {name}");
     let of_column = |(&at, items): (&usize, &Vec<AclItem>)| {
         grants_of(items, &format!(" ({})", quote(&columns[at].name)), &object, roles)

@@ -14,6 +14,7 @@ use super::{
     refuse,
     row_order::RowOrder,
     scope::{Clause, Field, Scope},
+    sql_functions::is_no_built_in,
 };
 use crate::{
     bind::resolve::Named,
@@ -106,6 +107,7 @@ impl QueryBinder<'_> {
                 }
                 Ok(joined)
             }
+            ast::TableFactor::Pivot { .. } => self.pivot(factor, to_left),
             other => Err(Error::unsupported(format!("{other} in FROM"))),
         }
     }
@@ -113,8 +115,9 @@ impl QueryBinder<'_> {
     fn named_relation(&mut self, written: &ast::ObjectName, alias: &Option<ast::TableAlias>) -> Result<Relation> {
         let name = &Name::new(written)?;
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
-        let cte = self.ctes.iter().rev().find(|(own, ..)| *own == name.name && name.schema.is_none());
-        if let Some(&(_, Rows { ref plan, ref outputs, ref order }, number)) = cte {
+        let cte = self.ctes.iter().rposition(|(own, ..)| *own == name.name && name.schema.is_none());
+        self.named_ctes.extend(cte);
+        if let Some(&(_, Rows { ref plan, ref outputs, ref order }, number)) = cte.map(|at| &self.ctes[at]) {
             let (plan, renaming) = self.builder.copy(plan)?;
             let outputs = outputs.iter().map(|(name, expr)| (name.clone(), tree::renamed(expr, &renaming))).collect();
             let order = order.renamed(&renaming);
@@ -214,7 +217,12 @@ impl QueryBinder<'_> {
         let describes = written.schema.as_deref() == Some("shardline")
             && ["columns_of", "definition_of", "objects", "added_rows", "deleted_rows"]
                 .contains(&written.name.as_str());
-        let name = if describes { written.name } else { built_in(name)? };
+        let called = name;
+        if !describes && let Err(error) = built_in(name) {
+            let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
+            return self.rows_of_sql_function(called, args, with_ordinality, alias)?.ok_or(error);
+        }
+        let name = written.name;
         if let Some(files) = self.files_in_from(&name, args, alias)? {
             self.note_read_as_caller();
             return refuse(&[(with_ordinality, &format!("WITH ORDINALITY of {name}"))]).map(|()| files);
@@ -247,11 +255,16 @@ impl QueryBinder<'_> {
         if is_of_records {
             self.records(&name, args, alias)
         } else {
-            self.set_function(&name, args, with_ordinality, alias)
+            match self.set_function(&name, args.clone(), with_ordinality, alias) {
+                Err(error) if is_no_built_in(&error) => {
+                    self.rows_of_sql_function(called, args, with_ordinality, alias)?.ok_or(error)
+                }
+                built_in => built_in,
+            }
         }
     }
 
-    fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
+    pub fn relation(&mut self, rows: Rows, name: &str, alias: &Option<ast::TableAlias>) -> Result<Relation> {
         let order = rows.order.clone().inherited();
         let (plan, fields) = self.fields(rows)?;
         let label = alias.as_ref().map_or_else(|| name.into(), |alias| identifier(&alias.name));

@@ -2,7 +2,7 @@
 
 use expression::Environment;
 use itertools::Itertools;
-use model::{Expr, FullName, ViewSource};
+use model::{Expr, FullName, View, ViewSource};
 use sqlparser::{
     ast::{self, Spanned},
     tokenizer::Span,
@@ -21,6 +21,8 @@ pub struct Respellings {
     /// This leaves a whole row its present columns, but must write out each `*`.
     pub by_aliases: Vec<Respelling>,
     pub has_whole_row: bool,
+    /// The text takes all other columns of a table where they cannot be written out, and so must not be shown new ones.
+    pub implies_columns: bool,
 }
 
 impl QueryBinder<'_> {
@@ -30,6 +32,10 @@ impl QueryBinder<'_> {
 
     pub fn note_whole_row(&mut self) {
         self.own_respellings().into_iter().for_each(|it| it.has_whole_row = true);
+    }
+
+    pub fn note_implied_columns(&mut self) {
+        self.own_respellings().into_iter().for_each(|it| it.implies_columns = true);
     }
 
     /// For each table or view that FROM names.
@@ -77,6 +83,14 @@ impl QueryBinder<'_> {
             }
         }
         by_aliases.push((written.span(), table));
+    }
+
+    /// For each call of a function in SQL.
+    pub fn respell_call(&mut self, written: &ast::ObjectName, function: &View) {
+        let name = format!("{}.{}", quote_name(&function.name.schema), quote_name(function.function_name()));
+        for all in self.own_respellings().into_iter().flat_map(|it| [&mut it.by_subqueries, &mut it.by_aliases]) {
+            all.push((written.span(), name.clone()));
+        }
     }
 
     /// For each `*` of a select list, with what it stands for.
