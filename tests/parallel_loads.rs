@@ -69,6 +69,28 @@ async fn their_merge_outlasts_a_rollback_among_them_and_a_kill() {
 }
 
 #[tokio::test]
+async fn rows_keep_their_ids_and_their_values_in_merges_that_copy_pages() {
+    let cluster = Cluster::on_files(3).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
+    cluster.close_gate("compacted");
+    for part in 0..4 {
+        client.copy("COPY t FROM STDIN (FORMAT csv)", lines(part)).await.unwrap();
+    }
+    cluster.held_at("compacted").await;
+    // Too few for the segments to be written again without them.
+    client.run("DELETE FROM t WHERE a = 3").await;
+    let totals = "SELECT count(*), sum(id), sum(id * a), sum(b), count(*) FILTER (WHERE id % 10 = 3) FROM t";
+    let before = client.row(totals).await;
+    assert!(before.starts_with(&format!("{}|", 4 * ROWS_EACH / 10 * 9)) && before.ends_with("|0"), "{before}");
+    cluster.open_gate("compacted");
+    let are_merged = "SELECT count(*) FROM shardline.tables
+        WHERE name = 't' AND segments <= 2 * (SELECT count(DISTINCT shard) FROM shardline.shards)";
+    eventually("each shard has one segment and one vector", async || client.row(are_merged).await == "1").await;
+    assert_eq!(client.row(totals).await, before);
+}
+
+#[tokio::test]
 async fn the_node_that_deals_the_rows_out_draws_their_sample() {
     let cluster = Cluster::on_files(3).await;
     let client = cluster.connect(1).await;

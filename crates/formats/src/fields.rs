@@ -36,11 +36,7 @@ impl<'a> Fields<'a> {
             None => {
                 let end = end.unwrap_or(line.len());
                 self.rest = line.get(end + 1..);
-                Ok(Some(if line[..end] == *self.options.null.as_bytes() {
-                    Field::Null
-                } else {
-                    Field::Text(&line[..end])
-                }))
+                Ok(Some(if is_null(&line[..end], self.options) { Field::Null } else { Field::Text(&line[..end]) }))
             }
             Some(_) if csv => self.quoted(line).map(Some),
             Some(_) => self.escaped(line).map(Some),
@@ -131,12 +127,18 @@ impl<'a> Fields<'a> {
             }
         }
         self.rest = line.get(at + 1..);
-        if line[..at - lone_backslashes] == *self.options.null.as_bytes() {
+        if is_null(&line[..at - lone_backslashes], self.options) {
             Ok(Field::Null)
         } else {
             Ok(Field::Text(&self.scratch))
         }
     }
+}
+
+/// An empty string points at no memory, and `memcmp` with AVX-512 takes hundreds of cycles for that (journal 3202).
+#[inline]
+pub(crate) fn is_null(field: &[u8], options: &CopyOptions) -> bool {
+    field.len() == options.null.len() && field.iter().zip(options.null.as_bytes()).all(|(one, other)| one == other)
 }
 
 /// The byte that the escape after a backslash stands for, and the escape's length.

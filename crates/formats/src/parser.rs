@@ -5,7 +5,7 @@ use sql::{CopyFormat, CopyOptions};
 
 use crate::{
     blocks,
-    fields::{Field, Fields, bad_format},
+    fields::{Field, Fields, bad_format, is_null},
     lines::Chunk,
     tuples::next_field,
 };
@@ -86,7 +86,7 @@ impl Parser {
             for ((column, builder), &(to_null, from_null)) in self.columns.iter().zip(&mut *builders).zip(&forced) {
                 let name = &column.name;
                 let field = match fields.take().map_err(in_line)? {
-                    Some(Field::Text(text)) if to_null && text == null.as_bytes() => Some(Field::Null),
+                    Some(Field::Text(text)) if to_null && is_null(text, &self.options) => Some(Field::Null),
                     Some(Field::Null) if from_null => Some(Field::Text(null.as_bytes())),
                     field => field,
                 };

@@ -93,6 +93,17 @@ impl Job {
         self.segments.iter().chain(&self.vectors).map(|segment| segment.bytes).sum()
     }
 
+    fn check_sum(&self, table: &Table, written: Written) -> Result<Written> {
+        let replaced = || self.segments.iter().chain(&self.vectors);
+        let rows: i64 = written.segments.iter().map(Segment::net_rows).sum();
+        // How many rows a part has is not known before it has been read.
+        if replaced().all(|it| !it.is_part()) && rows != replaced().map(Segment::net_rows).sum::<i64>() {
+            tracing::error!(table = table.name, shard = %self.shard, "a compaction would change the number of rows");
+            return Err(Error::internal("a compaction does not add up"));
+        }
+        Ok(written)
+    }
+
     fn can_wait(&self, least_bytes: u64) -> bool {
         let bytes: u64 = self.segments.iter().map(|segment| segment.bytes).sum();
         self.vectors.is_empty() && bytes >= least_bytes && self.segments.len() < PRESSING_SEGMENTS
@@ -372,7 +383,14 @@ impl Shards {
         account: &Account,
     ) -> Result<Written> {
         let replaced = || job.segments.iter().chain(&job.vectors);
-        let read = by_key(table, &job.segments).into_iter().chain(&job.vectors);
+        let segments = by_key(table, &job.segments);
+        if job.vectors.is_empty() {
+            let mut load = Load::new(self, snapshot, table, intent, account);
+            if load.join(&segments).await? {
+                return job.check_sum(table, load.finish().await?);
+            }
+        }
+        let read = segments.into_iter().chain(&job.vectors);
         let (stored, live) = self.read_rows(self.placed(snapshot, read), table, account).await?;
         let mut live = in_order(&stored, live, account);
         let stored = if job.stays_narrow { narrow::at_home(&stored) } else { stored };
@@ -408,13 +426,7 @@ impl Shards {
             }
         }
 
-        let written = load.finish().await?;
-        let rows: i64 = written.segments.iter().map(Segment::net_rows).sum();
-        // How many rows a part has is not known before it has been read.
-        if replaced().all(|it| !it.is_part()) && rows != replaced().map(Segment::net_rows).sum::<i64>() {
-            tracing::error!(table = table.name, shard = %job.shard, "a compaction would change the number of rows");
-            return Err(Error::internal("a compaction does not add up"));
-        }
+        let written = job.check_sum(table, load.finish().await?)?;
         Ok(if job.stays_narrow { narrow::marked(written) } else { written })
     }
 

@@ -6,14 +6,14 @@ use arrow::{
 };
 use catalog::{IntentId, Segment, SegmentId, Snapshot};
 use memory::{Account, Caller, Reservation, Tasks};
-use model::{Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
+use model::{Distribution, Error, Result, SegmentKind, SqlState, Table, Type, schema_of};
 use statistics::Collector;
 use storage::{EncodedGroup, slices};
 
 use crate::{
     Origin, Shards, Written,
     pacing::Pacer,
-    piece::{Part, Piece, divide, row_hashes, starts},
+    piece::{NO_HASHES, Part, Piece, divide, range_with, row_hashes, starts, widen},
 };
 
 /// A write takes this much even when it is refused, since row groups of a few rows would slow every later scan.
@@ -125,6 +125,26 @@ impl<'a> Load<'a> {
         self.fit_in_memory().await
     }
 
+    /// Makes one `Compacted` segment of all rows of these, by copying their pages. Says no, and does nothing, if that would
+    /// not give what `put` makes of those rows. None of them may be deleted.
+    pub async fn join(&mut self, segments: &[&Segment]) -> Result<bool> {
+        let (low, high) = segments.iter().map(|segment| segment.hashes).fold(NO_HASHES, widen);
+        let is_plain = matches!(self.table.distribution, Distribution::Hashed(_))
+            && self.table.properties.cluster_by.is_empty()
+            && segments.iter().all(|segment| segment.part_of.is_none());
+        if segments.is_empty() || !is_plain || range_with(low, &self.starts) != range_with(high, &self.starts) {
+            return Ok(false);
+        }
+        let (shards, table, kind) = (self.shards, &self.table, SegmentKind::Compacted);
+        let (files, repair) = shards.files(shards.placed(self.snapshot, segments.iter().copied()), table.columns.len());
+        let mut piece = Piece::new(&shards.disk_for_new_files(), table, kind);
+        if !shards.0.scanner.join(files, table, &mut piece.writer, self.reservation.account(), repair).await? {
+            return Ok(false);
+        }
+        segments.iter().for_each(|segment| piece.note_rows_of(segment));
+        self.send(piece).await.map(|()| true)
+    }
+
     fn admit(&mut self, batch: &RecordBatch) -> Result<()> {
         check_rows(&self.table, batch)?;
         if self.draws_sample { self.statistics.add(batch) } else { self.statistics.add_to_sketches(batch) }
@@ -212,6 +232,10 @@ impl<'a> Load<'a> {
 
     async fn end_segment(&mut self, slot: Slot) -> Result<()> {
         let Some(piece) = self.pieces.remove(&slot) else { return Ok(()) };
+        self.send(piece).await
+    }
+
+    async fn send(&mut self, piece: Piece) -> Result<()> {
         self.wait_for_replicas(SEGMENTS_IN_FLIGHT - 1).await?;
         let unconfirmed = self.pacer.admit(&self.shards.0.backlog).await;
         // A counter would start again after a restart, which an intent can outlive.

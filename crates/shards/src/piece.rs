@@ -16,7 +16,7 @@ use storage::{Disk, EncodedGroup, Fingerprint, FinishedSegment, NewFile, ScanReq
 
 /// What one write brought is usually close together in time, and far from what a write beside it brought. So a row
 /// group ends with a write of this many rows, or its bounds would rule nothing out. Fewer are not worth a group.
-const LARGE_WRITE_ROWS: usize = 1024;
+const LARGE_WRITE_ROWS: usize = storage::LEAST_GROUP_ROWS;
 
 pub(crate) struct Piece {
     pub writer: SegmentWriter,
@@ -78,6 +78,12 @@ impl Piece {
     pub fn append(&mut self, group: EncodedGroup, hashes: (u64, u64)) -> Result<()> {
         self.hashes = widen(self.hashes, hashes);
         self.writer.append(group)
+    }
+
+    /// Call it once `writer` has been given all rows of this segment.
+    pub fn note_rows_of(&mut self, segment: &Segment) {
+        self.hashes = widen(self.hashes, segment.hashes);
+        self.ids = Some(self.ids.map_or(segment.ids, |ids| ids.with(segment.ids)));
     }
 
     fn push_by_write(&mut self, rows: &RecordBatch) -> Result<()> {
@@ -180,7 +186,7 @@ pub(crate) fn divide(table: &Table, kind: SegmentKind, batch: &RecordBatch, star
 }
 
 /// The ranges are mostly of one size, so the first guess is mostly right.
-fn range_with(hash: u64, starts: &[u64]) -> usize {
+pub(crate) fn range_with(hash: u64, starts: &[u64]) -> usize {
     let guess = range_of(hash, starts.len());
     match starts[guess] <= hash && starts.get(guess + 1).is_none_or(|&next| hash < next) {
         true => guess,

@@ -46,5 +46,7 @@ pub use new_file::NewFile;
 pub use request::{RuntimeFilter, ScanRequest};
 pub use row_codec::{RowDecoder, RowEncoder};
 pub use scan::{Groups, Listing, PathDigest, Repair, Scanner, SegmentFile};
-pub use segment_writer::{EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, SegmentWriter, slices};
+pub use segment_writer::{
+    EncodedGroup, FinishedSegment, GROUP_BYTES, GROUP_ROWS, GroupWriter, LEAST_GROUP_ROWS, SegmentWriter, slices,
+};
 pub use stored_file::{StoredFile, open_file};

@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A decimal of at most this many digits is stored as a 64-bit integer.
-const INT64_DIGITS: u8 = 18;
+pub(crate) const INT64_DIGITS: u8 = 18;
 
 pub(crate) fn parquet_type(name: &str, ty: Type) -> parquet::errors::Result<ParquetType> {
     let (stored, logical) = match ty.physical() {

@@ -1,6 +1,7 @@
 mod ahead;
 mod find;
 mod forget;
+mod join;
 mod listing;
 mod pick;
 mod within;

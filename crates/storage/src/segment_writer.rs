@@ -33,6 +33,9 @@ use crate::{
 /// A row group is what a scan prunes, decodes and hands to a worker at once, so it is one batch.
 pub const GROUP_ROWS: usize = BATCH_ROWS;
 
+/// A merge keeps the rows of one write in a row group of their own only if there are this many.
+pub const LEAST_GROUP_ROWS: usize = 1024;
+
 /// A row group also ends when its rows take this much once decoded, in all columns together. So that bounds what its writer
 /// holds, and what a reader does who wants every column, whatever the shape of the table and however well it compresses.
 pub const GROUP_BYTES: usize = 4 << 20;
@@ -85,9 +88,9 @@ pub struct GroupWriter {
 }
 
 pub struct EncodedGroup {
-    chunks: Vec<FinishedChunk>,
-    rows: usize,
-    decoded_bytes: usize,
+    pub(crate) chunks: Vec<FinishedChunk>,
+    pub(crate) rows: usize,
+    pub(crate) decoded_bytes: usize,
 }
 
 /// A whole segment, which is not yet durable and has no name.
@@ -175,9 +178,8 @@ impl SegmentWriter {
 
     pub fn is_full(&self) -> bool {
         let written_bytes = self.file.as_ref().map_or(0, SerializedFileWriter::bytes_written);
-        written_bytes + self.buffered_bytes() >= SEGMENT_BYTES
-            || self.written_chunks() >= SEGMENT_CHUNKS
-            || self.decoded_bytes + self.group.decoded_bytes as u64 >= SEGMENT_DECODED_BYTES
+        let decoded_bytes = self.decoded_bytes + self.group.decoded_bytes as u64;
+        !fits_one_segment(self.written_chunks(), (written_bytes + self.buffered_bytes()) as u64, decoded_bytes)
     }
 
     /// Takes this as a good place to end a row group. Short ones may use half of the chunks, so that a full segment is
@@ -276,6 +278,10 @@ impl EncodedGroup {
         let pages = self.chunks.iter().flat_map(|chunk| chunk.dictionary.iter().chain(&chunk.pages));
         pages.map(|(_, body)| body.len()).sum::<usize>() + self.chunks.len() * CHUNK_MEMORY_BYTES
     }
+}
+
+pub(crate) fn fits_one_segment(chunks: usize, bytes: u64, decoded_bytes: u64) -> bool {
+    chunks < SEGMENT_CHUNKS && bytes < SEGMENT_BYTES as u64 && decoded_bytes < SEGMENT_DECODED_BYTES
 }
 
 /// Consecutive parts of the batch, none of which takes a writer far past its limits.

@@ -23,6 +23,8 @@ use tempfile::TempDir;
 
 use crate::{index::Index, index::Summary, *};
 
+mod joins;
+
 const TYPES: [Type; 16] = [
     Type::Boolean,
     Type::SmallInt,

@@ -88,7 +88,30 @@ pub fn invalid_binary() -> Error {
 }
 
 /// PostgreSQL's text holds no zero bytes.
+#[inline]
 pub fn read_utf8(field: &[u8]) -> Result<&str> {
+    if !is_ascii_without_zero(field) {
+        return read_any_utf8(field);
+    }
+    // SAFETY: ASCII is UTF-8.
+    #[expect(unsafe_code, reason = "the full check was a tenth of the parsing of a COPY")]
+    Ok(unsafe { str::from_utf8_unchecked(field) })
+}
+
+#[inline]
+fn is_ascii_without_zero(field: &[u8]) -> bool {
+    const ONES: u64 = u64::MAX / 0xff;
+    // A zero borrows, and so gets its high bit.
+    let high_bits = |word: &[u8; 8]| u64::from_le_bytes(*word) | u64::from_le_bytes(*word).wrapping_sub(ONES);
+    match field.last_chunk() {
+        Some(last) => {
+            field.as_chunks().0.iter().fold(high_bits(last), |all, it| all | high_bits(it)) & (ONES << 7) == 0
+        }
+        None => field.iter().all(|byte| (1..0x80).contains(byte)),
+    }
+}
+
+fn read_any_utf8(field: &[u8]) -> Result<&str> {
     let at = match str::from_utf8(field) {
         Ok(text) if !field.contains(&0) => return Ok(text),
         Ok(text) => text.find('\0').unwrap_or(0),
@@ -105,3 +128,19 @@ macro_rules! put {
     };
 }
 use put;
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_zero_or_a_broken_character_is_found_at_any_place_of_a_field() {
+        for (length, at) in (1..26).flat_map(|length| (0..length).map(move |at| (length, at))) {
+            for (filler, byte) in [1, b'a', 0x7f].into_iter().flat_map(|it| (0..=u8::MAX).map(move |byte| (it, byte))) {
+                let mut field = vec![filler; length];
+                field[at] = byte;
+                assert_eq!(read_utf8(&field).is_ok(), (1..0x80).contains(&byte), "{field:?}");
+            }
+        }
+    }
+}

@@ -73,6 +73,35 @@ async fn they_are_merged_once_all_have_ended_and_in_the_order_of_their_keys() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_merge_that_copies_their_pages_is_listed_with_all_of_their_ids_and_hashes() {
+    let (cluster, mut sources) = (Cluster::start(1, hashed()).await, Vec::new());
+    let shards = cluster.nodes[0].0.catalog.pin().await.unwrap().snapshot().shard_map().shards.clone();
+    let rows = 2 * (shards.len() * storage::LEAST_GROUP_ROWS) as i64;
+    let running = cluster.list_loads();
+    for load in [1, 0, 2] {
+        cluster.load(0, load * rows..(load + 1) * rows).await;
+    }
+    let listed = async |shard: ShardId| -> Vec<Segment> {
+        let catalog = &cluster.nodes[0].0.catalog;
+        catalog.listed(catalog.pin().await.unwrap().snapshot(), &cluster.table, shard).try_collect().await.unwrap()
+    };
+    for shard in shards.iter() {
+        sources.push((shard.id, listed(shard.id).await));
+    }
+    let intent = sources[0].1[0].id.intent;
+    drop(cluster.nodes[0].0.running.list(cluster.table.id, Origin::Client).of_intent(intent));
+    drop(running);
+    cluster.merge_all().await;
+    for (shard, sources) in sources {
+        let [merged] = &listed(shard).await[..] else { panic!("shard {shard} has several segments") };
+        assert_eq!(Some(merged.ids), sources.iter().map(|it| it.ids).reduce(model::RowIds::with));
+        assert_eq!(Some(merged.hashes), sources.iter().map(|it| it.hashes).reduce(crate::piece::widen));
+        assert!(cluster.ids(0, Some(vec![shard])).await.unwrap().is_sorted());
+    }
+    cluster.assert_holds(0, 0..3 * rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn however_few_they_are_merged_after_their_last_commit_even_beside_the_loads_of_other_tables() {
     let cluster = Cluster::start(3, hashed()).await;
     let other = model::TableId(cluster.table.id.0 + 1);
