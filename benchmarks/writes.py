@@ -49,10 +49,25 @@ class Cluster:
             if self.core_seconds() - before < 2 * RESTING_SHARE * len(self.pids):
                 return
 
-    def load(self, workload: str, gb: float) -> None:
-        nodes = [word for dsn in self.dsns for word in ("--dsn", dsn)]
-        command = [sys.argv[1], "bench", "--workload", workload, "--gb", str(gb), "--load-part", "1/1", *nodes]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+    def most_anonymous_mib(self) -> int:
+        lines = (line for pid in self.pids for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+        return max(int(line.split()[1]) for line in lines if line.startswith("RssAnon")) >> 10
+
+    def load(self, workload: str, gb: float, loaders: int = 1) -> int:
+        """Several loaders each use one connection. Gives the most MiB that a node was seen to take."""
+
+        def start(part: int) -> subprocess.Popen[bytes]:
+            nodes = [word for dsn in (self.dsns if loaders == 1 else [self.dsns[part]]) for word in ("--dsn", dsn)]
+            options = ["--workload", workload, "--gb", str(gb), "--load-part", f"{part + 1}/{loaders}", *nodes]
+            return subprocess.Popen([sys.argv[1], "bench", *options], stdout=subprocess.DEVNULL)
+
+        running, most_mib = [start(part) for part in range(loaders)], 0
+        while any(loader.poll() is None for loader in running):
+            most_mib = max(most_mib, self.most_anonymous_mib())
+            time.sleep(0.2)
+        if any(loader.returncode for loader in running):
+            sys.exit("a loader has failed")
+        return most_mib
 
     @contextmanager
     def measure(self, name: str, with_wait: bool = False) -> Iterator[None]:
@@ -127,6 +142,16 @@ def load() -> None:
         cluster.rest()
 
 
+def crowd() -> None:
+    """More clients than are admitted at once."""
+    with started(128, 1, "128MiB") as cluster:
+        with cluster.measure("crowd and compaction"):
+            with cluster.measure("crowd", with_wait=True):
+                most_mib = cluster.load("larkspur", 6, loaders=50)
+            cluster.rest()
+        print(f"peak {most_mib} MiB", end="")
+
+
 def copy() -> None:
     """One client, and nodes with threads to spare."""
     with started(4, 8, "4GiB") as cluster:
@@ -141,6 +166,6 @@ def copy() -> None:
 
 
 if __name__ == "__main__":
-    cases = {case.__name__: case for case in (update, night, load, copy)}
+    cases = {case.__name__: case for case in (update, night, load, crowd, copy)}
     for name in sys.argv[2:] or cases:
         cases[name]()
