@@ -61,7 +61,9 @@ class Cluster:
             options = ["--workload", workload, "--gb", str(gb), "--load-part", f"{part + 1}/{loaders}", *nodes]
             return subprocess.Popen([sys.argv[1], "bench", *options], stdout=subprocess.DEVNULL)
 
-        running, most_mib = [start(part) for part in range(loaders)], 0
+        running, most_mib = [start(0)], 0
+        time.sleep(0 if loaders == 1 else 1)  # The first one makes the tables.
+        running += map(start, range(1, loaders))
         while any(loader.poll() is None for loader in running):
             most_mib = max(most_mib, self.most_anonymous_mib())
             time.sleep(0.2)
