@@ -477,3 +477,6 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
+- [3200](3200-loads-grow-with-the-cluster.md) Admission of loads grows with the cluster
+- [3201](3201-what-merges-and-copies-of-files-cost.md) What merges and the copies of files cost
+- [3202](3202-an-empty-string-was-slow-to-compare.md) An empty string was slow to compare

@@ -680,3 +680,4 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3263](3263-a-full-disk-could-not-read-a-narrow-table.md) A full disk could not read a narrow table
 - [3264](3264-an-unread-with-query-took-privileges.md) A WITH query that nothing read took privileges
 - [3265](3265-a-limit-did-not-end-some-recursions.md) A LIMIT did not end a recursion under UNION ALL, or beside a volatile subquery
+- [3203](3203-a-copy-named-a-later-line.md) A COPY named a later line than its first bad one
