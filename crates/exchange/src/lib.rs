@@ -22,6 +22,7 @@ mod piggyback;
 mod relay;
 mod route;
 mod rule;
+mod runs;
 mod sent;
 #[cfg(test)]
 mod tests;

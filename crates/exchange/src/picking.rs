@@ -9,6 +9,8 @@ use arrow::{
 };
 use model::{Place, Result, dictionary, form, interleave};
 
+use crate::runs::Runs;
+
 /// The texts of a whole buffer share one dictionary if that is no larger than this.
 const MOST_ENTRIES: usize = 2048;
 const MOST_ENTRIES_BYTES: usize = 48 << 10;
@@ -17,7 +19,29 @@ const MOST_ENTRIES_BYTES: usize = 48 << 10;
 pub const ORDERED_VALUE_BYTES: usize = 8;
 
 /// A buffer's rows in a new order.
-pub struct Picker {
+pub enum Picker {
+    Runs(Runs),
+    Rows(Rows),
+}
+
+impl Picker {
+    /// There is at least one batch, and `places` has the new position of each of their rows.
+    pub fn new(mut batches: Vec<RecordBatch>, places: &[Vec<u32>]) -> Result<Self> {
+        make_alike(&mut batches);
+        Runs::new(batches, places).map(Self::Runs).or_else(|batches| Rows::new(batches, places).map(Self::Rows))
+    }
+
+    /// The batch may keep whole columns of the buffer alive.
+    pub fn pick(&self, places: Range<usize>) -> Result<RecordBatch> {
+        match self {
+            Self::Runs(runs) => runs.pick(places),
+            Self::Rows(rows) => rows.pick(places),
+        }
+    }
+}
+
+/// Rows that are picked one by one.
+pub struct Rows {
     schema: SchemaRef,
     columns: Vec<Picked>,
     /// For each place in the order, a batch and a row in it. It is empty unless some column is in pieces.
@@ -30,10 +54,8 @@ enum Picked {
     Pieces(Vec<ArrayRef>),
 }
 
-impl Picker {
-    /// There is at least one batch, and `places` has the new position of each of their rows.
-    pub fn new(mut batches: Vec<RecordBatch>, places: &[Vec<u32>]) -> Result<Self> {
-        make_alike(&mut batches);
+impl Rows {
+    fn new(batches: Vec<RecordBatch>, places: &[Vec<u32>]) -> Result<Self> {
         let schema = batches[0].schema();
         let mut columns = vec![Vec::new(); schema.fields().len()];
         for batch in batches {
@@ -50,8 +72,7 @@ impl Picker {
         Ok(Self { schema, columns, sources })
     }
 
-    /// The batch may keep whole columns of the buffer alive.
-    pub fn pick(&self, rows: Range<usize>) -> Result<RecordBatch> {
+    fn pick(&self, rows: Range<usize>) -> Result<RecordBatch> {
         let sources = self.sources.get(rows.clone()).unwrap_or_default();
         let column = |column: &Picked| match column {
             Picked::Ordered(whole) => Ok(whole.slice(rows.start, rows.len())),

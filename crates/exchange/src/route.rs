@@ -31,6 +31,7 @@ use crate::{
     piggyback,
     relay::Tree,
     rule::{self, DROPPED, Rule},
+    runs::in_runs,
 };
 
 /// Cutting a frame takes a position for each row, so even rows of one boolean count as this much.
@@ -234,6 +235,7 @@ impl Router {
         if self.is_by_ranges && groups.contains(&DROPPED) {
             return Err(Error::internal("a range belongs to a node that does not receive it"));
         }
+        let (batch, groups) = in_runs(batch, groups, self.groups)?;
         let batch = form::map_columns(&batch, |column| {
             let column = codec::writable(column);
             form::narrowed(&column).map_or(column, |narrow| Arc::new(narrow) as ArrayRef)
@@ -363,14 +365,26 @@ impl Buffer {
         let Self { batches, mut groups, reservation } = self;
         // Rows that go nowhere are sorted behind the last group.
         let (mut starts, slot) = (vec![0; group_count + 2], |group: u32| group_count.min(group as usize));
-        groups.iter().flatten().for_each(|&group| starts[slot(group) + 1] += 1);
+        // Counting a run of one group row by row would make each row wait for the last.
+        for groups in &groups {
+            match groups.is_sorted() {
+                true => groups.chunk_by(u32::eq).for_each(|run| starts[slot(run[0]) + 1] += run.len()),
+                false => groups.iter().for_each(|&group| starts[slot(group) + 1] += 1),
+            }
+        }
         (0..=group_count).for_each(|group| starts[group + 1] += starts[group]);
         let mut next = starts.clone();
-        groups.iter_mut().flatten().for_each(|group| {
-            let place = &mut next[slot(*group)];
-            *group = *place as u32;
-            *place += 1;
-        });
+        let mut place = |run: &mut [u32]| {
+            let first = &mut next[slot(run[0])];
+            run.iter_mut().zip(*first..).for_each(|(group, place)| *group = place as u32);
+            *first += run.len();
+        };
+        for groups in &mut groups {
+            match groups.is_sorted() {
+                true => groups.chunk_by_mut(u32::eq).for_each(&mut place),
+                false => groups.iter_mut().for_each(|group| place(std::slice::from_mut(group))),
+            }
+        }
         let bytes: usize = batches.iter().map(memory::batch_bytes).sum();
         let row_bytes = bytes.div_ceil(starts[group_count + 1].max(1)).max(LEAST_ROW_BYTES);
         Ok(Sorted { picker: Picker::new(batches, &groups)?, _reservation: reservation, starts, row_bytes })

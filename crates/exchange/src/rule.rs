@@ -55,8 +55,7 @@ impl Rule {
     /// For each row, the position of its receiver and, in a shuffle, its key's hash.
     pub fn homes_of(&self, keys: &[ArrayRef], rows: usize) -> (Vec<u32>, Vec<u64>) {
         if let Self::ToNode(receivers) = self {
-            let home = |&node: &i64| receivers.binary_search(&NodeId(node as u32)).map_or(DROPPED, |at| at as u32);
-            return (keys[0].as_primitive::<Int64Type>().values().iter().map(home).collect(), Vec::new());
+            return (positions_among(receivers, keys[0].as_primitive::<Int64Type>().values()), Vec::new());
         }
         let hashes = key_hashes(keys, rows);
         (self.homes(&hashes), hashes)
@@ -71,6 +70,18 @@ impl Rule {
             Self::Everyone | Self::ToNode(_) => vec![DROPPED; hashes.len()],
         }
     }
+}
+
+/// Where each of `nodes` is among the `receivers`. With few rows, searching for each costs less than a table of all ids.
+fn positions_among(receivers: &[NodeId], nodes: &[i64]) -> Vec<u32> {
+    let search = |node: u32| receivers.binary_search(&NodeId(node)).map_or(DROPPED, |at| at as u32);
+    let (first, last) = (receivers.first().map_or(0, |it| it.0), receivers.last().map_or(0, |it| it.0));
+    if (last - first) as usize >= nodes.len() {
+        return nodes.iter().map(|&node| search(node as u32)).collect();
+    }
+    let table = Vec::from_iter((first..=last).map(search).chain([DROPPED]));
+    let table = vectors::Clamped::new(&table);
+    vectors::map(nodes, move |node| table.at((node as u32).wrapping_sub(first)))
 }
 
 /// The rows of a batch that `Hot::Stay` keeps on their sender. The first with each hash does not stay, nor does one that
@@ -133,6 +144,14 @@ mod tests {
     use arrow::array::Int32Array;
 
     use super::*;
+
+    #[test]
+    fn a_node_is_found_among_the_receivers_by_a_search_as_by_a_table() {
+        for repeats in [1, 10] {
+            let homes = positions_among(&[3, 4, 20].map(NodeId), &[0, 3, 4, 5, 20, 21].repeat(repeats));
+            assert_eq!(homes, [DROPPED, 0, 1, DROPPED, 2, DROPPED].repeat(repeats));
+        }
+    }
 
     #[test]
     fn a_row_of_every_key_goes_home_even_if_hashes_collide() {

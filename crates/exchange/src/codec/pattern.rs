@@ -14,6 +14,11 @@ pub const MARK: u8 = 0x3f;
 const SLICE_BYTES: usize = 4;
 const MOST_SLICES: usize = 24;
 
+/// A text is loaded and stored this many slices at a time, and so many rows are turned between texts and slices together.
+const PIECE_SLICES: usize = 4;
+const PIECE_BYTES: usize = PIECE_SLICES * SLICE_BYTES;
+const BLOCK_ROWS: usize = 128;
+
 /// Stands for the characters beyond a text's end. Only ASCII has patterns, so no character is this.
 const FILLER: u8 = 0xff;
 
@@ -75,23 +80,59 @@ pub fn read(
     let word_count = varying.map(|(_, place)| place.0 + 1).max().unwrap_or(0);
     let words = (0..word_count).map(|_| integers::read(input, count)).collect::<Result<Vec<_>>>()?;
 
-    // A slice may reach beyond its text's end, but only into the first slices of later texts. Those are written last.
-    let mut bytes = vec![0; total + SLICE_BYTES];
-    for (at, (&slice, &(word, shift))) in pattern.iter().zip(&places).enumerate().rev() {
+    let spelling = |(&slice, &(word, shift)): (&Slice, &(usize, u32))| {
         let (mask, divisors) = (!u32::MAX.unbounded_shl(bits(&slice)), slice.map(|it| Divisor::new(it.size)));
-        let fours = match words.get(word).filter(|_| mask != 0) {
-            Some(words) => vectors::map(words, move |word| characters(slice, divisors, (word >> shift) as u32 & mask)),
-            None => vec![characters(slice, divisors, 0); count],
-        };
-        let (mut start, offset) = (0, at * SLICE_BYTES);
-        for (&length, four) in lengths.iter().zip(fours) {
-            let to = std::hint::select_unpredictable(offset < length, start + offset, total);
-            bytes[to..to + SLICE_BYTES].copy_from_slice(&four.to_le_bytes());
-            start += length;
-        }
-    }
-    bytes.truncate(total);
+        Spelling { slice, divisors, mask, shift, words: words.get(word).filter(|_| mask != 0).map(Vec::as_slice) }
+    };
+    let bytes = spell(&Vec::from_iter(pattern.iter().zip(&places).map(spelling)), &lengths, total);
     Ok((lengths, bytes))
+}
+
+/// How to get one slice of each text back. It has no `words` if all texts agree in it.
+struct Spelling<'a> {
+    slice: Slice,
+    divisors: [Divisor; SLICE_BYTES],
+    mask: u32,
+    shift: u32,
+    words: Option<&'a [i64]>,
+}
+
+/// The texts of these `lengths`, which add up to `total`, one after another.
+fn spell(spellings: &[Spelling], lengths: &[usize], total: usize) -> Vec<u8> {
+    let mut bytes = vec![0; total + PIECE_BYTES];
+    vectors::widest(
+        #[inline(always)]
+        || {
+            let (mut slices, mut pieces) = ([[0_u32; BLOCK_ROWS]; PIECE_SLICES], [[0_u32; PIECE_SLICES]; BLOCK_ROWS]);
+            let mut block_start = 0;
+            for (block, lengths) in lengths.chunks(BLOCK_ROWS).enumerate() {
+                // A piece may reach beyond its text's end, but only into the first pieces of later texts. Those come last.
+                for (piece, spellings) in spellings.chunks(PIECE_SLICES).enumerate().rev() {
+                    for (fours, &Spelling { slice, divisors, mask, shift, words }) in slices.iter_mut().zip(spellings) {
+                        let Some(words) = words else {
+                            fours.fill(characters(slice, divisors, 0));
+                            continue;
+                        };
+                        for (four, word) in fours.iter_mut().zip(&words[block * BLOCK_ROWS..]) {
+                            *four = characters(slice, divisors, (word >> shift) as u32 & mask);
+                        }
+                    }
+                    for (row, piece) in pieces.iter_mut().enumerate() {
+                        *piece = [slices[0][row], slices[1][row], slices[2][row], slices[3][row]];
+                    }
+                    let (mut start, offset) = (block_start, piece * PIECE_BYTES);
+                    for (&length, piece) in lengths.iter().zip(&pieces) {
+                        let to = std::hint::select_unpredictable(offset < length, start + offset, total);
+                        bytes[to..to + PIECE_BYTES].copy_from_slice(piece.map(u32::to_le_bytes).as_flattened());
+                        start += length;
+                    }
+                }
+                block_start += lengths.iter().sum::<usize>();
+            }
+        },
+    );
+    bytes.truncate(total);
+    bytes
 }
 
 /// Texts in slices, with the alphabets that those turned out to have.
@@ -117,15 +158,7 @@ impl Cut {
         // A few long texts among short ones would make the slices far larger than the frame.
         let are_even = count * texts.len() <= data_used.len() + SLICE_BYTES * texts.len();
         (count <= MOST_SLICES && are_even && data_used.is_ascii()).then_some(())?;
-        let slice = |offset: usize| {
-            let mut fours = Vec::from_iter(starts.iter().map(|&start| four_at(data, start as usize + offset)));
-            vectors::update(&mut fours, &lengths, move |four, length| {
-                let beyond = u32::MAX.unbounded_shl(8 * length.saturating_sub(offset as u32));
-                (u32::from_le_bytes(four) | beyond).to_le_bytes()
-            });
-            fours
-        };
-        let slices = Vec::from_iter((0..count).map(|at| slice(at * SLICE_BYTES)));
+        let slices = slices_of(data, starts, &lengths, count);
         let mut pattern = Vec::from_iter(slices.iter().map(|fours| alphabets(fours.as_flattened())));
         // Few rows lack some character at most positions. Alphabets that repeat save more in the header than they waste.
         let mut before = Alphabet::default();
@@ -143,15 +176,47 @@ impl Cut {
     }
 }
 
+/// The first `count` slices of the texts that have these `starts` in `data`.
+fn slices_of(data: &[u8], starts: &[i32], lengths: &[u32], count: usize) -> Vec<Vec<[u8; SLICE_BYTES]>> {
+    let mut all = Vec::from_iter((0..count).map(|_| Vec::with_capacity(starts.len())));
+    vectors::widest(
+        #[inline(always)]
+        || {
+            let (mut slices, mut pieces) = ([[0_u32; BLOCK_ROWS]; PIECE_SLICES], [[0_u32; PIECE_SLICES]; BLOCK_ROWS]);
+            let mut filled = [[0; SLICE_BYTES]; BLOCK_ROWS];
+            for (starts, lengths) in starts.chunks(BLOCK_ROWS).zip(lengths.chunks(BLOCK_ROWS)) {
+                for (offset, all) in (0..).step_by(PIECE_BYTES).zip(all.chunks_mut(PIECE_SLICES)) {
+                    for (piece, &start) in pieces.iter_mut().zip(starts) {
+                        *piece = piece_at(data, start as usize + offset);
+                    }
+                    for (row, piece) in pieces.iter().enumerate() {
+                        [slices[0][row], slices[1][row], slices[2][row], slices[3][row]] = *piece;
+                    }
+                    for (at, (all, fours)) in all.iter_mut().zip(&slices).enumerate() {
+                        let offset = (offset + at * SLICE_BYTES) as u32;
+                        for ((filled, four), length) in filled.iter_mut().zip(fours).zip(lengths) {
+                            *filled = (four | u32::MAX.unbounded_shl(8 * length.saturating_sub(offset))).to_le_bytes();
+                        }
+                        all.extend_from_slice(&filled[..lengths.len()]);
+                    }
+                }
+            }
+        },
+    );
+    all
+}
+
 #[inline(always)]
-fn four_at(bytes: &[u8], start: usize) -> [u8; SLICE_BYTES] {
-    match bytes.get(start..start + SLICE_BYTES) {
-        Some(four) => four.try_into().expect("it has four bytes"),
+fn piece_at(bytes: &[u8], start: usize) -> [u32; PIECE_SLICES] {
+    let piece: [u8; PIECE_BYTES] = match bytes.get(start..start + PIECE_BYTES) {
+        Some(piece) => piece.try_into().expect("it has that many"),
         None => {
             std::hint::cold_path();
             std::array::from_fn(|at| bytes.get(start + at).copied().unwrap_or(FILLER))
         }
-    }
+    };
+    let fours = piece.as_chunks().0;
+    [fours[0], fours[1], fours[2], fours[3]].map(u32::from_le_bytes)
 }
 
 /// Of the slices in `bytes`. Each figure is the least or the greatest of some sum that wraps, for which `FILLER` does not count.

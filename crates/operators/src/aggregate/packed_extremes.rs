@@ -3,15 +3,15 @@
 //! A statement that is stopped must free all that it holds within a second, which is too short for tens of millions of
 //! allocations (journal 2206).
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
 
 use arrow::array::ArrayRef;
-use model::{Aggregate, Physical, Result, Type, long_numeric::key};
+use model::{Aggregate, Physical, Result, Type, form, long_numeric::key};
 
 use super::accumulators::Accumulators;
 use crate::{
     accumulator::ALLOCATION_BYTES,
-    cells::{CellStore, Cells, nulls_of},
+    cells::{CellStore, Cells},
 };
 
 /// A longer value has an allocation of its own. There is room for only a million of those in each gigabyte.
@@ -19,6 +19,10 @@ const MOST_PACKED_BYTES: usize = 1 << 10;
 
 /// So many groups share a block, which is then small enough to be copied between two checks.
 const GROUPS_PER_BLOCK: usize = 128;
+
+/// The values of more groups are not in the processor's cache, so each is asked for this many rows ahead, and its slot earlier.
+const CACHED_GROUPS: usize = 4096;
+const AHEAD_ROWS: usize = 8;
 
 pub struct PackedExtremes {
     /// Whether the first value takes the place of the second.
@@ -42,8 +46,8 @@ impl PackedExtremes {
     /// None for any other call.
     pub fn of(function: Aggregate, ty: Type) -> Option<Self> {
         let beats: fn(&[u8], &[u8]) -> bool = match (function, ty.physical()) {
-            (Aggregate::Min, Physical::Utf8 | Physical::Bytes) => |value, best| value < best,
-            (Aggregate::Max, Physical::Utf8 | Physical::Bytes) => |value, best| value > best,
+            (Aggregate::Min, Physical::Utf8 | Physical::Bytes) => |value, best| compare(value, best).is_lt(),
+            (Aggregate::Max, Physical::Utf8 | Physical::Bytes) => |value, best| compare(value, best).is_gt(),
             // Of equal values that are spelled differently, the last wins.
             (Aggregate::Min, Physical::KeyedBytes) => |value, best| value != best && key(value) <= key(best),
             (Aggregate::Max, Physical::KeyedBytes) => |value, best| value != best && key(value) >= key(best),
@@ -98,6 +102,13 @@ impl PackedExtremes {
     }
 }
 
+/// The first bytes mostly decide, without a call.
+#[inline(always)]
+fn compare(a: &[u8], b: &[u8]) -> Ordering {
+    let start = |bytes: &[u8]| bytes.first_chunk().copied().map(u32::from_be_bytes);
+    start(a).zip(start(b)).map_or(Ordering::Equal, |(a, b)| a.cmp(&b)).then_with(|| a.cmp(b))
+}
+
 fn append(block: &mut Vec<u8>, value: &[u8]) -> Range<u32> {
     block.extend_from_slice(value);
     (block.len() - value.len()) as u32..block.len() as u32
@@ -131,10 +142,18 @@ impl Accumulators for PackedExtremes {
 
     fn add(&mut self, group_count: usize, groups: &[u32], _: Option<&crate::few_groups::FewGroups>, arg: &ArrayRef) {
         self.resize(group_count);
-        let arg = model::form::flatten(arg);
-        let (cells, nulls) = (Cells::new(&arg), nulls_of(&arg));
-        for (row, &group) in groups.iter().enumerate().filter(|(row, _)| nulls.is_none_or(|it| it.is_valid(*row))) {
-            let value = cells.get(row);
+        let (codes, values) = form::as_dictionary(arg).map_or((None, arg), |(codes, all)| (Some(codes.values()), all));
+        let (cells, nulls) = (Cells::new(&form::flatten(values)), arg.logical_nulls());
+        let rows = nulls.map_or_else(|| (0..groups.len() as u32).collect(), |valid| form::positions(valid.inner()));
+        let (groups, are_many) = (vectors::gather(groups, &rows), group_count > CACHED_GROUPS);
+        for (at, (&group, cell)) in
+            groups.iter().zip(codes.map_or(rows.clone(), |it| vectors::gather(it, &rows))).enumerate()
+        {
+            if are_many && let Some(&far) = groups.get(at + 2 * AHEAD_ROWS) {
+                vectors::prefetch(&self.slots, far as usize);
+                vectors::prefetch(self.get(groups[at + AHEAD_ROWS] as usize).unwrap_or_default(), 0);
+            }
+            let value = cells.get(cell as usize);
             if self.get(group as usize).is_none_or(|best| (self.beats)(value, best)) {
                 self.set(group as usize, value);
             }

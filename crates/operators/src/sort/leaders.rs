@@ -2,7 +2,7 @@
 //!
 //! Only the keys are looked at. The other columns stay in their batches and their forms, and are copied once at most.
 
-use std::{collections::BinaryHeap, ops::Range, sync::Arc};
+use std::{cmp::Ordering, collections::BinaryHeap, ops::Range, sync::Arc};
 
 use arrow::{
     array::{ArrayRef, RecordBatch},
@@ -53,18 +53,26 @@ pub struct Leaders {
     partitions: Keys,
     capacity: usize,
     best: Best,
-    /// Each with the partitions of its rows.
-    batches: Vec<(RecordBatch, Vec<u32>)>,
+    batches: Vec<Offered>,
     rows: usize,
     rows_bytes: usize,
     /// The rows that were left when all were last checked.
     checked_rows: usize,
 }
 
+/// Rows that were among the best when they came, and a few others.
+struct Offered {
+    batch: RecordBatch,
+    /// Each row's partition.
+    groups: Vec<u32>,
+    /// With one leader for each partition: the `Leader::serial` of each row's key, or zero if it never led.
+    serials: Vec<u64>,
+}
+
 impl Leaders {
     pub fn new(rule: &Arc<Rule>) -> Self {
         let best = match rule.count {
-            1 => Best::One { bytes: Vec::new(), places: Vec::new() },
+            1 => Best::One { bytes: Vec::new(), places: Vec::new(), serial: 0 },
             count => Best::Several { count, heaps: Vec::new(), keys: 0, keys_bytes: 0 },
         };
         let (rule, partitions) = (rule.clone(), Keys::new(&rule.partition));
@@ -111,14 +119,15 @@ impl Leaders {
             Ok(self.partitions.groups_of(&keys, batch.num_rows(), false))
         })?;
         self.best.resize(self.partitions.groups());
-        let kept = self.rule.test(&batch, |row, key| self.best.offer(&groups[row..], key))?;
-        self.keep(batch, groups, kept)?;
+        let mut offered = Offered { batch, groups, serials: Vec::new() };
+        let kept = self.best.offer(&self.rule, &mut offered)?;
+        self.keep(offered, kept)?;
         // Better rows have come since the earlier ones were kept.
         if self.rows > 2 * self.checked_rows.max(self.best_rows()) && self.rows_bytes > 2 * model::BATCH_BYTES {
             (self.rows, self.rows_bytes) = (0, 0);
-            for (batch, groups) in std::mem::take(&mut self.batches) {
-                let kept = self.rule.test(&batch, |row, key| self.best.admits(&groups[row..], key))?;
-                self.keep(batch, groups, kept)?;
+            for offered in std::mem::take(&mut self.batches) {
+                let kept = self.best.admits(&self.rule, &offered)?;
+                self.keep(offered, kept)?;
             }
             self.checked_rows = self.rows;
         }
@@ -126,17 +135,19 @@ impl Leaders {
     }
 
     /// A copy pays only if it leaves out most rows. Any others that must go are dropped at the end.
-    fn keep(&mut self, mut batch: RecordBatch, mut groups: Vec<u32>, kept: BooleanBuffer) -> Result<()> {
+    fn keep(&mut self, offered: Offered, kept: BooleanBuffer) -> Result<()> {
+        let Offered { mut batch, mut groups, mut serials } = offered;
         if kept.count_set_bits() <= batch.num_rows() / 4 * 3 {
             let rows = form::positions(&kept);
             groups = vectors::gather(&groups, &rows);
+            serials = if serials.is_empty() { serials } else { vectors::gather(&serials, &rows) };
             batch = take_rows(&batch, rows)?;
         }
         if batch.num_rows() > 0 {
             let batch = compact(batch)?;
             self.rows += batch.num_rows();
-            self.rows_bytes += memory::held_bytes(&batch) + groups.capacity() * size_of::<u32>();
-            self.batches.push((batch, groups));
+            self.rows_bytes += memory::held_bytes(&batch) + size_of_val(&groups[..]) + size_of_val(&serials[..]);
+            self.batches.push(Offered { batch, groups, serials });
         }
         Ok(())
     }
@@ -146,12 +157,10 @@ impl Leaders {
     pub fn finish(self, with_ties: bool) -> impl Iterator<Item = Result<RecordBatch>> + Send {
         let Self { rule, best, batches, partitions, .. } = self;
         let mut is_served = vec![false; partitions.groups()];
-        let first_rows = move |(batch, groups): (RecordBatch, Vec<u32>)| {
-            let kept = rule.test(&batch, |row, key| {
-                let group = groups[row] as usize;
-                best.admits(&groups[row..], key) && (with_ties || !std::mem::replace(&mut is_served[group], true))
-            })?;
-            if kept.count_set_bits() == kept.len() { Ok(batch) } else { take_rows(&batch, form::positions(&kept)) }
+        let first_rows = move |offered: Offered| {
+            let (mut rows, Offered { batch, groups, .. }) = (form::positions(&best.admits(&rule, &offered)?), offered);
+            rows.retain(|&row| with_ties || !std::mem::replace(&mut is_served[groups[row as usize] as usize], true));
+            if rows.len() == batch.num_rows() { Ok(batch) } else { take_rows(&batch, rows) }
         };
         batches.into_iter().map(first_rows)
     }
@@ -159,75 +168,88 @@ impl Leaders {
 
 /// The best keys of each partition.
 enum Best {
-    /// A key that gives way to a longer one stays in `bytes`.
-    One { bytes: Vec<u8>, places: Vec<Leader> },
+    /// A key that gives way to a longer one stays in `bytes`. The `serial` is the last one that was given out.
+    One { bytes: Vec<u8>, places: Vec<Leader>, serial: u64 },
     /// Each heap has its worst key on top.
     Several { count: usize, heaps: Vec<BinaryHeap<Vec<u8>>>, keys: usize, keys_bytes: usize },
 }
 
 /// The best key of one partition. Its first bytes mostly decide, and spare a look at the rest.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Leader {
-    /// Until there is a key, it is greater than that of any.
-    prefix: u128,
-    key: Range<usize>,
+    prefix: [u64; 2],
+    /// Where the rest is.
+    rest: Range<usize>,
+    /// Each key that takes the lead gets a new one, so a row that has it still leads, whatever its key is. Zero until then.
+    serial: u64,
 }
 
 impl Leader {
+    /// The serial that a row with this key gets.
     #[inline(always)]
-    fn of<'a>(all: &'a [Self], groups: &[u32]) -> &'a Self {
-        vectors::prefetch(all, groups.get(AHEAD_ROWS).map_or(0, |&later| later as usize));
-        &all[groups[0] as usize]
-    }
-
-    #[inline(always)]
-    fn admits(&self, key: &[u8], bytes: &[u8]) -> bool {
-        let own = prefix(key);
-        own < self.prefix || own == self.prefix && (self.key.is_empty() || key <= &bytes[self.key.clone()])
+    fn offer(&mut self, key: &[u8], bytes: &mut Vec<u8>, last_serial: &mut u64) -> u64 {
+        let (own, rest) = (prefix(key), key.get(size_of::<u128>()..).unwrap_or_default());
+        // No key is the start of another, so the zeros behind a short one decide nothing.
+        let best = u128::from(self.prefix[0]) << 64 | u128::from(self.prefix[1]);
+        match own.cmp(&best).then_with(|| rest.cmp(&bytes[self.rest.clone()])) {
+            Ordering::Greater if self.serial > 0 => return 0,
+            Ordering::Equal if self.serial > 0 => return self.serial,
+            _ => {}
+        }
+        let start = if rest.len() <= self.rest.len() { self.rest.start } else { bytes.len() };
+        match start == bytes.len() {
+            true => bytes.extend_from_slice(rest),
+            false => bytes[start..][..rest.len()].copy_from_slice(rest),
+        }
+        *last_serial += 1;
+        *self =
+            Self { prefix: [(own >> 64) as u64, own as u64], rest: start..start + rest.len(), serial: *last_serial };
+        self.serial
     }
 }
 
 impl Best {
     fn held_bytes(&self) -> usize {
         match self {
-            Self::One { bytes, places } => bytes.capacity() + places.capacity() * size_of::<Leader>(),
+            Self::One { bytes, places, .. } => bytes.capacity() + places.capacity() * size_of::<Leader>(),
             Self::Several { heaps, keys_bytes, .. } => heaps.capacity() * KEY_OVERHEAD_BYTES + keys_bytes,
         }
     }
 
     fn resize(&mut self, groups: usize) {
         match self {
-            Self::One { places, .. } => places.resize(groups, Leader { prefix: u128::MAX, key: 0..0 }),
+            Self::One { places, .. } => places.resize(groups, Leader::default()),
             Self::Several { heaps, .. } => heaps.resize_with(groups, BinaryHeap::new),
         }
     }
 
-    /// Whether a key that was offered is still among the best, or ties with one of them. `groups` starts with its own.
-    #[inline]
-    fn admits(&self, groups: &[u32], key: &[u8]) -> bool {
+    /// Which rows are still among the best, or tie with one of them.
+    fn admits(&self, rule: &Rule, Offered { batch, groups, serials }: &Offered) -> Result<BooleanBuffer> {
         match self {
-            Self::One { bytes, places } => Leader::of(places, groups).admits(key, bytes),
-            Self::Several { heaps, .. } => heaps[groups[0] as usize].peek().is_none_or(|worst| key <= &worst[..]),
+            Self::One { places, .. } => {
+                Ok(BooleanBuffer::collect_bool(groups.len(), |row| places[groups[row] as usize].serial == serials[row]))
+            }
+            Self::Several { heaps, .. } => {
+                rule.test(batch, |row, key| heaps[groups[row] as usize].peek().is_none_or(|worst| key <= &worst[..]))
+            }
         }
     }
 
-    /// Says the same of a new key.
-    #[inline]
-    fn offer(&mut self, groups: &[u32], key: &[u8]) -> bool {
-        let group = groups[0] as usize;
+    /// Says the same of new rows.
+    fn offer(&mut self, rule: &Rule, Offered { batch, groups, serials }: &mut Offered) -> Result<BooleanBuffer> {
         match self {
-            Self::One { bytes, places } => {
-                let best = Leader::of(places, groups);
-                if !best.admits(key, bytes) {
-                    return false;
-                }
-                let start = if key.len() <= best.key.len() { best.key.start } else { bytes.len() };
-                bytes.resize(bytes.len().max(start + key.len()), 0);
-                bytes[start..][..key.len()].copy_from_slice(key);
-                places[group] = Leader { prefix: prefix(key), key: start..start + key.len() };
-                true
+            Self::One { bytes, places, serial } => {
+                *serials = vec![0; groups.len()];
+                rule.test(batch, |row, key| {
+                    let later = groups.get(row + AHEAD_ROWS).map_or(0, |&later| later as usize);
+                    // A leader may lie across two lines of the cache.
+                    [later, later + 1].into_iter().for_each(|at| vectors::prefetch(places, at));
+                    serials[row] = places[groups[row] as usize].offer(key, bytes, serial);
+                    serials[row] > 0
+                })
             }
-            Self::Several { count, heaps, keys, keys_bytes } => {
+            Self::Several { count, heaps, keys, keys_bytes } => rule.test(batch, |row, key| {
+                let group = groups[row] as usize;
                 if heaps[group].len() < *count {
                     (*keys, *keys_bytes) = (*keys + 1, *keys_bytes + key.len() + KEY_OVERHEAD_BYTES);
                     heaps[group].push(key.to_vec());
@@ -241,7 +263,7 @@ impl Best {
                     *keys_bytes += worst.capacity();
                 }
                 ordering.is_le()
-            }
+            }),
         }
     }
 }

@@ -176,7 +176,7 @@ impl Case {
                 floor_bytes: 3000,
             };
             let inputs = inputs.iter().map(|input| self.streams(input, workers)).collect();
-            let outputs = crate::run_within(plan, inputs, &limits, ProbeFilter::default()).unwrap();
+            let outputs = start(plan, inputs, &limits);
             let batches: Result<Vec<_>> = runtime.block_on(flatten_stream(crate::merge(outputs)).try_collect());
             let succeeded = batches.is_ok();
             check(batches.map(|batches| {
@@ -256,6 +256,14 @@ fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
 fn assert_same(actual: &[Row], expected: &[Row], plan: &Plan) {
     let difference = actual.iter().zip(expected).find(|(actual, expected)| actual != expected);
     assert_eq!((actual.len(), difference), (expected.len(), None), "{plan:?}");
+}
+
+/// The `inputs` are those of the lowest of a chain of operators.
+fn start(plan: &Plan, mut inputs: Vec<Vec<Batches>>, limits: &Limits) -> Vec<Batches> {
+    if let Some(below) = plan.inputs.first().filter(|below| below.operator != Operator::Input) {
+        inputs = vec![start(below, inputs, limits)];
+    }
+    crate::run_within(plan, inputs, limits, ProbeFilter::default()).unwrap()
 }
 
 fn plan<'a>(operator: Operator, inputs: impl IntoIterator<Item = &'a [Column]>, columns: &[Column]) -> Plan {

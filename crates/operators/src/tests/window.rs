@@ -22,17 +22,39 @@ proptest! {
         let calls = (0..3).map(|_| any_window_call(&mut case, &mut input, &order, has_peers)).collect();
         let window = Window { partition, peer_keys: order.len(), order, calls };
 
-        let mut expected = input.clone();
-        expected.columns.extend(window.calls.iter().map(|call| call.output));
-        let partition_keys = input.project(&window.partition);
-        for (at, row) in expected.rows.iter_mut().enumerate() {
-            let mut members: Vec<_> = (0..input.rows.len()).filter(|&other| partition_keys[other] == partition_keys[at]).collect();
-            members.sort_by(|&a, &b| input.compare(&window.order, &input.rows[a], &input.rows[b]));
-            let rows: Vec<_> = members.iter().map(|&member| &input.rows[member]).collect();
-            let current = members.iter().position(|&member| member == at).unwrap();
-            row.extend(window.calls.iter().map(|call| evaluate(&input, &window.order, call, &rows, current)));
-        }
+        let expected = with_results(&input, &window);
         case.expect(Operator::Window(window), &[&input], &expected);
+    }
+
+    #[test]
+    fn a_window_over_another_is_right_whether_or_not_it_can_use_that_ones_order(seed: u64) {
+        let mut case = Case::new(seed);
+        let partition_types = case.types(2);
+        let mut input = case.relation(&[&TYPES[..], &partition_types].concat(), 150);
+        let (partition, key) = (input.columns[TYPES.len()..].to_vec(), input.columns[1]);
+        let number = input.number_rows(&mut case);
+        let order = case.order(&[key, number]);
+        let (mut later_partition, mut later_order) = (partition.clone(), order[..case.pick(&[0, 1, 2, 2])].to_vec());
+        match (case.rng.random_range(0..10), later_order.first_mut()) {
+            (0, _) => _ = later_partition.pop(),
+            (1, _) => later_partition.push(key),
+            (2, _) => later_partition.reverse(),
+            (3, Some(first)) => first.descending ^= true,
+            (4, Some(first)) => first.nulls_first ^= true,
+            _ => {}
+        }
+        let mut window = |partition, order: Vec<SortKey>| {
+            let calls = vec![any_window_call(&mut case, &mut input, &order, order.len() < 2)];
+            Window { partition, peer_keys: order.len(), order, calls }
+        };
+        let (first, second) = (window(partition, order), window(later_partition, later_order));
+
+        let between = with_results(&input, &first);
+        let expected = with_results(&between, &second);
+        let inputs = vec![plan(Operator::Window(first), [&input.columns[..]], &between.columns)];
+        let plan = Plan { operator: Operator::Window(second), inputs, columns: case.some_of(&expected.columns) };
+        let expected = sorted(expected.project(&plan.columns));
+        case.run(&plan, &[&input], &[1, 3], |rows| assert_same(&sorted(rows.unwrap()), &expected, &plan));
     }
 
     #[test]
@@ -48,6 +70,21 @@ proptest! {
         }
         case.expect(Operator::Window(window), &[&input], &expected);
     }
+}
+
+fn with_results(input: &Relation, window: &Window) -> Relation {
+    let mut expected = input.clone();
+    expected.columns.extend(window.calls.iter().map(|call| call.output));
+    let partition_keys = input.project(&window.partition);
+    for (at, row) in expected.rows.iter_mut().enumerate() {
+        let mut members: Vec<_> =
+            (0..input.rows.len()).filter(|&other| partition_keys[other] == partition_keys[at]).collect();
+        members.sort_by(|&a, &b| input.compare(&window.order, &input.rows[a], &input.rows[b]));
+        let rows: Vec<_> = members.iter().map(|&member| &input.rows[member]).collect();
+        let current = members.iter().position(|&member| member == at).unwrap();
+        row.extend(window.calls.iter().map(|call| evaluate(input, &window.order, call, &rows, current)));
+    }
+    expected
 }
 
 pub fn numbering(partition: Vec<Column>, output: Column) -> Window {

@@ -6,6 +6,7 @@
 
 mod call;
 mod frame;
+mod in_order;
 mod numbered;
 mod numbering;
 pub mod shares;
@@ -42,7 +43,17 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
         let projection = projection_to(&plan.columns, columns, window)?;
         return numbering::run(columns.clone(), window.partition.clone(), projection, input, limits);
     }
+    if in_order::suits(&plan.inputs[0], window) && !joins_texts(window) {
+        let projection = projection_to(&plan.columns, columns, window)?;
+        let compute = |sorted| on_sorted(columns.clone(), window.clone(), projection.clone(), sorted, limits.clone());
+        return input.into_iter().map(compute).collect();
+    }
     by_sorting(columns, &plan.columns, window, input, limits)
+}
+
+/// The text of one frame may need all the memory that there is.
+fn joins_texts(window: &Window) -> bool {
+    window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg))
 }
 
 fn projection_to(output: &[Column], columns: &[Column], window: &Window) -> Result<Projection> {
@@ -62,9 +73,7 @@ fn by_sorting(
     let compute = move |input, limits: &Limits| {
         on_one_tape(own_columns.clone(), own_window.clone(), projection.clone(), input, limits.clone())
     };
-    // The text of one frame may need all the memory that there is.
-    let joins_texts = window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg));
-    if window.partition.is_empty() || joins_texts {
+    if window.partition.is_empty() || joins_texts(window) {
         return Ok(vec![compute(input, limits)?]);
     }
     let numbered = Numbered::new(window, columns, output)?.map(Arc::new);
@@ -89,8 +98,19 @@ fn on_one_tape(
     let by_partition = window.partition.iter().map(|&column| SortKey { column, descending: false, nulls_first: false });
     let order: Vec<_> = by_partition.chain(window.order.iter().copied()).collect();
     let sorted = sort::sorted(&columns, &order, None, input, &limits)?;
-    let of_peers = &order[..window.partition.len() + window.peer_keys];
-    let keys = positions(&columns, &of_peers.iter().map(|key| key.column).collect::<Vec<_>>())?;
+    on_sorted(columns, window, projection, sorted, limits)
+}
+
+/// `sorted` has whole partitions, one after another and each in order.
+fn on_sorted(
+    columns: Vec<Column>,
+    window: Window,
+    projection: Projection,
+    sorted: Batches,
+    limits: Limits,
+) -> Result<Batches> {
+    let of_peers = window.order[..window.peer_keys].iter().map(|key| key.column);
+    let keys = positions(&columns, &Vec::from_iter(window.partition.iter().copied().chain(of_peers)))?;
 
     Ok(Box::pin(try_stream! {
         let tape = Tape::record(sorted, &columns, &keys, window.partition.len(), &for_blocks(&window, &limits)).await?;

@@ -7,12 +7,12 @@ use arrow::{
         ArrayRef, AsArray, Int64Array, RecordBatch, UInt32Array, make_comparator, new_empty_array, new_null_array,
     },
     buffer::ScalarBuffer,
-    compute::{SortOptions, concat, take},
+    compute::{SortOptions, concat},
     datatypes::Int64Type,
 };
 use futures::StreamExt;
 use memory::{Account, Reservation, Spool, Spooled};
-use model::{Batches, Column, Error, Result, Type, schema_of};
+use model::{Batches, Column, Error, Result, Type, schema_of, take};
 use parking_lot::Mutex;
 
 use crate::{
@@ -160,8 +160,7 @@ impl<'a> Cursor<'a> {
             let (first_row, block) = self.tape.block(self.tape.starts.partition_point(|&start| start <= row) - 1)?;
             self.rows = first_row..first_row + block.num_rows() as u64;
             // A copy does not keep alive the other columns of a block that was read from disk.
-            self.array =
-                take(block.column(self.column), &UInt32Array::from_iter_values(0..block.num_rows() as u32), None)?;
+            self.array = take(block.column(self.column), &UInt32Array::from_iter_values(0..block.num_rows() as u32))?;
             self.reservation.resize(self.array.get_buffer_memory_size());
             yield_if_due().await;
         }
@@ -181,7 +180,7 @@ impl<'a> Cursor<'a> {
             self.load(first).await?;
             let count = rows.iter().take_while(|row| row.is_none_or(|row| self.rows.contains(&row))).count();
             let indices: UInt32Array = rows[..count].iter().map(|row| row.map(|row| self.index(row) as u32)).collect();
-            pieces.push(take(&self.array, &indices, None)?);
+            pieces.push(take(&self.array, &indices)?);
             rows = &rows[count..];
         }
         if pieces.is_empty() {

@@ -1,7 +1,9 @@
 //! The price of moving and of working on rows. Its unit is one byte on the wire.
 
+use std::sync::Arc;
+
 use itertools::Itertools;
-use model::{Column, plan::MERGED_BROADCAST_BYTES};
+use model::{Column, Physical, plan::MERGED_BROADCAST_BYTES};
 
 use crate::costing::estimate::{ColumnEstimate, Estimate, drawn};
 
@@ -74,6 +76,12 @@ pub const ENTRY_BYTES: f64 = 16.0;
 
 /// Rows are encoded in frames of about this many at most, which limits what sorting and dictionaries save.
 const FRAME_ROWS: f64 = 65_536.0;
+
+/// That of a UUID.
+pub const WIDE_KEY_BYTES: f64 = 16.0;
+
+/// A sender cuts frames from about this many wide rows at a time.
+const BUFFERED_ROWS: f64 = 131_072.0;
 
 pub fn work(rows: f64, nodes: f64) -> f64 {
     ROW * rows * (1.0 + BUSIEST_ROWS_WEIGHT / nodes)
@@ -209,6 +217,23 @@ pub fn skew(rows: &Estimate, key: &[Column]) -> f64 {
     let columns = key.iter().map(|&column| rows.of(column)).sorted_by_key(ColumnEstimate::origin);
     let tables = columns.as_slice().chunk_by(|a, b| a.origin() == b.origin());
     tables.map(|table| table.iter().map(commonest).fold(1.0, f64::min)).product()
+}
+
+/// The rows as a shuffle by `key` encodes them. If that is one wide column, all of a value's rows in a sender's buffer come to
+/// one frame, which spells the value once. Under a key of several columns they go to many frames (journal 3223).
+pub fn with_repeats_saved(rows: &Estimate, key: &[Column], senders: f64, receivers: f64) -> Estimate {
+    let (mut sent, frame_rows) = (rows.clone(), (rows.rows / senders / receivers).min(FRAME_ROWS));
+    // A column with fewer values is priced as a dictionary already.
+    let may_repeat = |it: &ColumnEstimate| {
+        let is_wide = matches!(it.column.ty.physical(), Physical::Utf8 | Physical::Bytes16);
+        [it.column] == key && is_wide && it.width_bytes >= WIDE_KEY_BYTES && !it.guessed && it.distinct >= frame_rows
+    };
+    if let Some(at) = rows.columns.iter().position(may_repeat) {
+        let share = (rows.partial_groups(key, senders.max(rows.rows / BUFFERED_ROWS)) / rows.rows.max(1.0)).min(1.0);
+        let it = &mut Arc::make_mut(&mut sent.columns)[at];
+        (it.compressed_share, it.range_bits) = (it.compressed_share * share, it.range_bits.map(|bits| bits * share));
+    }
+    sent
 }
 
 /// What a row takes on the wire in frames of `frame_rows`.

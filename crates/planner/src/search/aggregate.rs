@@ -21,9 +21,6 @@ const SURE_ROWS: f64 = 4096.0;
 /// A frame sends a wide key that repeats only once, so partial results that leave more of the rows save few bytes.
 const FUTILE_SHARE: f64 = 0.75;
 
-/// That of a UUID.
-const WIDE_KEY_BYTES: f64 = 16.0;
-
 impl Search<'_> {
     pub fn aggregate(
         &self,
@@ -81,7 +78,7 @@ impl Search<'_> {
         if let Some(merges) = merges {
             let partial = Arc::new(self.partially_grouped(&input, keys, calls.to_vec()));
             // Hashing and copying wide keys takes as long as shuffling them, which a few bytes less do not make up for.
-            let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= WIDE_KEY_BYTES;
+            let is_wide = |&key: &Column| input.estimate.of(key).width_bytes >= cost::WIDE_KEY_BYTES;
             let bytes = |it: &Candidate| it.rows() * cost::encoded_row_bytes(&it.estimate, it.rows() / it.nodes());
             let saves_little =
                 partial.rows() > FUTILE_SHARE * input.rows() && bytes(&partial) > FUTILE_SHARE * bytes(&input);

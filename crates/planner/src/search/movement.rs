@@ -109,7 +109,7 @@ impl Search<'_> {
         let rows =
             Estimate { rows: input.rows() * (1.0 - stay * (receivers / senders).min(1.0)), ..input.estimate.clone() };
         let skew = if stay > 0.0 { 0.0 } else { cost::skew(&rows, key) };
-        let mut traffic = spread(&rows, senders, receivers, skew);
+        let mut traffic = spread(&cost::with_repeats_saved(&rows, key, senders, receivers), senders, receivers, skew);
         let mut technique = matches!(place, Place::Exactly(_)).then_some(Technique::FewReceivers);
         // A row that is to stay must not have moved. In a grid it stays twice.
         let may_move = !exceptions.nulls_stay && !matches!(exceptions.hot, Hot::Stay(_));

@@ -35,6 +35,13 @@ impl Pair<'_> {
         let (search, input, other) = (self.search, &mover.candidate, opposite(side));
         let settings = &search.context.settings;
         let share = if side == Side::Left { self.key_matching.left } else { self.key_matching.right };
+        // Rows with a NULL key may be gone already, and a reduction cannot drop them again.
+        let present = |plan: &Candidate| -> f64 {
+            let strict = self.join.keys.iter().filter(|key| !key.nulls_match);
+            strict.map(|key| 1.0 - plan.estimate.of(column_of(key, side)).null_share).product()
+        };
+        let share =
+            if present(input) > present(&mover.plan) { share * present(input) / present(&mover.plan) } else { share };
         let is_worth = share < WORTH_SHARE && mover.wire_bytes > 2.0 * STAGE_BYTES * input.nodes();
         let is_legal = may_reduce(self.join.kind, side) && !self.join.keys.is_empty();
         let is_done = search.knowledge.held(self.origin(side)).is_some_and(|held| held.reduced);
