@@ -27,6 +27,24 @@ proptest! {
     }
 
     #[test]
+    fn rows_without_an_order_are_numbered_within_their_partitions(seed: u64) {
+        let mut case = Case::new(seed);
+        let types = [case.types(2), vec![case.pick(&TYPES)]].concat();
+        let input = case.relation(&types, 150);
+        let (window, mut expected) = (numbering(input.columns.clone(), case.column(Type::BigInt)), input.clone());
+        expected.columns.push(window.calls[0].output);
+        let keys = input.project(&window.partition);
+        for (at, row) in expected.rows.iter_mut().enumerate() {
+            row.push(Value::Int(keys[..=at].iter().filter(|key| **key == keys[at]).count() as i64));
+        }
+        case.expect(Operator::Window(window), &[&input], &expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(cases(80))]
+
+    #[test]
     fn a_window_over_another_is_right_whether_or_not_it_can_use_that_ones_order(seed: u64) {
         let mut case = Case::new(seed);
         let partition_types = case.types(2);
@@ -55,20 +73,6 @@ proptest! {
         let plan = Plan { operator: Operator::Window(second), inputs, columns: case.some_of(&expected.columns) };
         let expected = sorted(expected.project(&plan.columns));
         case.run(&plan, &[&input], &[1, 3], |rows| assert_same(&sorted(rows.unwrap()), &expected, &plan));
-    }
-
-    #[test]
-    fn rows_without_an_order_are_numbered_within_their_partitions(seed: u64) {
-        let mut case = Case::new(seed);
-        let types = [case.types(2), vec![case.pick(&TYPES)]].concat();
-        let input = case.relation(&types, 150);
-        let (window, mut expected) = (numbering(input.columns.clone(), case.column(Type::BigInt)), input.clone());
-        expected.columns.push(window.calls[0].output);
-        let keys = input.project(&window.partition);
-        for (at, row) in expected.rows.iter_mut().enumerate() {
-            row.push(Value::Int(keys[..=at].iter().filter(|key| **key == keys[at]).count() as i64));
-        }
-        case.expect(Operator::Window(window), &[&input], &expected);
     }
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use model::{
     Column, NodeId,
-    plan::{Exceptions, Hop, Hot, Route},
+    plan::{Exceptions, Hop, Hot, Operator, Route},
 };
 
 use crate::{
@@ -109,7 +109,13 @@ impl Search<'_> {
         let rows =
             Estimate { rows: input.rows() * (1.0 - stay * (receivers / senders).min(1.0)), ..input.estimate.clone() };
         let skew = if stay > 0.0 { 0.0 } else { cost::skew(&rows, key) };
-        let mut traffic = spread(&cost::with_repeats_saved(&rows, key, senders, receivers), senders, receivers, skew);
+        let mut traffic = match &input.step {
+            // No sender has a key twice.
+            Step::Local(it) if matches!(&**it, Operator::Aggregate(partial) if partial.keys == key) => {
+                spread(&rows, senders, receivers, skew)
+            }
+            _ => spread(&cost::with_repeats_saved(&rows, key, senders, receivers), senders, receivers, skew),
+        };
         let mut technique = matches!(place, Place::Exactly(_)).then_some(Technique::FewReceivers);
         // A row that is to stay must not have moved. In a grid it stays twice.
         let may_move = !exceptions.nulls_stay && !matches!(exceptions.hot, Hot::Stay(_));
