@@ -14,7 +14,7 @@ pub const MARK: u8 = 0x3f;
 const SLICE_BYTES: usize = 4;
 const MOST_SLICES: usize = 24;
 
-/// A text is loaded and stored this many slices at a time, and so many rows are turned between texts and slices together.
+/// A text is written this many slices at a time, and so many texts are made together, within the first cache.
 const PIECE_SLICES: usize = 4;
 const PIECE_BYTES: usize = PIECE_SLICES * SLICE_BYTES;
 const BLOCK_ROWS: usize = 128;
@@ -158,7 +158,15 @@ impl Cut {
         // A few long texts among short ones would make the slices far larger than the frame.
         let are_even = count * texts.len() <= data_used.len() + SLICE_BYTES * texts.len();
         (count <= MOST_SLICES && are_even && data_used.is_ascii()).then_some(())?;
-        let slices = slices_of(data, starts, &lengths, count);
+        let slice = |offset: usize| {
+            let mut fours = Vec::from_iter(starts.iter().map(|&start| four_at(data, start as usize + offset)));
+            vectors::update(&mut fours, &lengths, move |four, length| {
+                let beyond = u32::MAX.unbounded_shl(8 * length.saturating_sub(offset as u32));
+                (u32::from_le_bytes(four) | beyond).to_le_bytes()
+            });
+            fours
+        };
+        let slices = Vec::from_iter((0..count).map(|at| slice(at * SLICE_BYTES)));
         let mut pattern = Vec::from_iter(slices.iter().map(|fours| alphabets(fours.as_flattened())));
         // Few rows lack some character at most positions. Alphabets that repeat save more in the header than they waste.
         let mut before = Alphabet::default();
@@ -176,47 +184,15 @@ impl Cut {
     }
 }
 
-/// The first `count` slices of the texts that have these `starts` in `data`.
-fn slices_of(data: &[u8], starts: &[i32], lengths: &[u32], count: usize) -> Vec<Vec<[u8; SLICE_BYTES]>> {
-    let mut all = Vec::from_iter((0..count).map(|_| Vec::with_capacity(starts.len())));
-    vectors::widest(
-        #[inline(always)]
-        || {
-            let (mut slices, mut pieces) = ([[0_u32; BLOCK_ROWS]; PIECE_SLICES], [[0_u32; PIECE_SLICES]; BLOCK_ROWS]);
-            let mut filled = [[0; SLICE_BYTES]; BLOCK_ROWS];
-            for (starts, lengths) in starts.chunks(BLOCK_ROWS).zip(lengths.chunks(BLOCK_ROWS)) {
-                for (offset, all) in (0..).step_by(PIECE_BYTES).zip(all.chunks_mut(PIECE_SLICES)) {
-                    for (piece, &start) in pieces.iter_mut().zip(starts) {
-                        *piece = piece_at(data, start as usize + offset);
-                    }
-                    for (row, piece) in pieces.iter().enumerate() {
-                        [slices[0][row], slices[1][row], slices[2][row], slices[3][row]] = *piece;
-                    }
-                    for (at, (all, fours)) in all.iter_mut().zip(&slices).enumerate() {
-                        let offset = (offset + at * SLICE_BYTES) as u32;
-                        for ((filled, four), length) in filled.iter_mut().zip(fours).zip(lengths) {
-                            *filled = (four | u32::MAX.unbounded_shl(8 * length.saturating_sub(offset))).to_le_bytes();
-                        }
-                        all.extend_from_slice(&filled[..lengths.len()]);
-                    }
-                }
-            }
-        },
-    );
-    all
-}
-
 #[inline(always)]
-fn piece_at(bytes: &[u8], start: usize) -> [u32; PIECE_SLICES] {
-    let piece: [u8; PIECE_BYTES] = match bytes.get(start..start + PIECE_BYTES) {
-        Some(piece) => piece.try_into().expect("it has that many"),
+fn four_at(bytes: &[u8], start: usize) -> [u8; SLICE_BYTES] {
+    match bytes.get(start..start + SLICE_BYTES) {
+        Some(four) => four.try_into().expect("it has four bytes"),
         None => {
             std::hint::cold_path();
             std::array::from_fn(|at| bytes.get(start + at).copied().unwrap_or(FILLER))
         }
-    };
-    let fours = piece.as_chunks().0;
-    [fours[0], fours[1], fours[2], fours[3]].map(u32::from_le_bytes)
+    }
 }
 
 /// Of the slices in `bytes`. Each figure is the least or the greatest of some sum that wraps, for which `FILLER` does not count.
