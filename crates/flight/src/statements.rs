@@ -242,6 +242,7 @@ impl<'a> Call<'a> {
         let name = state.new_handle();
         (state.transaction, state.is_transaction_late, state.ending) = (Some(name), is_late, Ending::No);
         state.epochs.advance(self);
+        turn.only_begins = true;
         turn.pass();
         Ok((handle_bytes(name), state.epochs.current()))
     }
@@ -322,6 +323,7 @@ impl<'a> Call<'a> {
         let (statements, _memory) = self.read(session, text).await?;
         let mut ran = Ran::Changed(-1);
         self.check_transaction(session, statements.iter().any(Parsed::writes))?;
+        session.start_text(statements.len());
         for statement in statements {
             session.start_batch();
             ran = match session.execute(&statement, parameters).await? {

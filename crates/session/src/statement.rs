@@ -71,6 +71,7 @@ impl Request {
         let Self { engine, login, caller, .. } = self;
         let (scope, history) = (&caller.scope, &engine.system.history);
         let mut record = history.begin(caller, parsed.text());
+        parsed.audited_as().into_iter().for_each(|kind| record.audit_as(kind));
         let bound = async {
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
@@ -90,6 +91,7 @@ impl Request {
             let snapshots = [&*view.snapshot, &authority.latest];
             let is_concealed =
                 scope.watched(|| Ok(access::reads_hidden_rows(&bound.needs, &authority.identity.actor, snapshots)))?;
+            transaction.note_reads(bound.tables, bound.locks_rows)?;
             transaction.work.note_partition_uses(bound.partition_uses);
             Ok((bound.statement, bound.reads_catalog, is_concealed, reading, view, ticket))
         };

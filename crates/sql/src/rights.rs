@@ -18,6 +18,7 @@ pub enum Secured {
     Table(TableId),
     Sequence(TableId),
     View(FullName),
+    Function(FullName),
     Schema(String),
     Database,
 }
@@ -27,10 +28,15 @@ impl Secured {
         if table.properties.is_sequence { Self::Sequence(table.origin) } else { Self::Table(table.origin) }
     }
 
+    pub fn of_view(view: &model::View) -> Self {
+        if view.is_function() { Self::Function(view.name.clone()) } else { Self::View(view.name.clone()) }
+    }
+
     pub fn kind(&self) -> Kind {
         match self {
             Self::Table(_) | Self::View(_) => Kind::Table,
             Self::Sequence(_) => Kind::Sequence,
+            Self::Function(_) => Kind::Function,
             Self::Schema(_) => Kind::Schema,
             Self::Database => Kind::Database,
         }
@@ -48,6 +54,7 @@ pub struct Need {
     /// None asks for ownership.
     pub privileges: Option<Privileges>,
     pub object: Secured,
+    pub extent: Extent,
     pub name: String,
     /// As the statement's snapshot has them.
     pub terms: Terms,
@@ -55,6 +62,15 @@ pub struct Need {
     pub newer_terms: Option<Terms>,
     /// Whether row policies hold for the role.
     pub is_policed: bool,
+}
+
+/// Which grants on a table or a view meet a need, beside those on the whole of it.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Extent {
+    Whole,
+    AnyColumn,
+    /// By its position.
+    Column(usize),
 }
 
 /// What decides a need in one state of the catalog.
@@ -209,6 +225,8 @@ pub struct Granting {
     pub revokes: bool,
     /// None is ALL.
     pub privileges: Option<Privileges>,
+    /// Further privileges, each on these columns.
+    pub columns: Vec<(Option<Privileges>, Vec<String>)>,
     pub grantees: Vec<RoleName>,
     /// To revoke it leaves the privilege.
     pub grant_option: bool,

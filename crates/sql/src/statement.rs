@@ -26,6 +26,9 @@ pub enum Statement {
     },
     /// INSERT, UPDATE, DELETE or MERGE.
     Write(Box<Write>),
+    /// The writes of a WITH, and last the query or the write that follows it. None sees what another has done.
+    /// Each comes with the position of the one whose RETURNING is the `Logical::Input` of its first query.
+    Chain(Vec<(Statement, Option<usize>)>),
     /// As an INSERT, with a query that reads `Logical::Input`. The client sends `columns`, in that order.
     /// The input has one more column for each of `draws`.
     Copy {
@@ -41,6 +44,8 @@ pub enum Statement {
         if_not_exists: bool,
         query: Option<Query>,
         on_commit: Option<OnCommit>,
+        /// The DROP of the table whose name it takes. The query may read that table.
+        replaced: Option<Box<Statement>>,
     },
     /// The names that it takes are left to the catalog. With IF EXISTS there may be no table.
     AlterTable(Option<Box<Alteration>>),
@@ -457,6 +462,10 @@ pub struct Bound {
     pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
     /// Whether it reads a relation of `pg_catalog` or `information_schema`.
     pub reads_catalog: bool,
+    /// The tables that it reads, also through views.
+    pub tables: Vec<model::TableId>,
+    /// Whether it has a FOR UPDATE or a FOR SHARE.
+    pub locks_rows: bool,
 }
 
 #[derive(Clone, Copy, Debug)]

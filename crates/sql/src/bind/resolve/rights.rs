@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Schema,
     parse::Name,
-    rights::{Need, Secured, Terms},
+    rights::{Extent, Need, Secured, Terms},
 };
 
 /// Whether the statement's role may look names up in the schema, by the newest catalog.
@@ -47,16 +47,21 @@ impl Resolver<'_> {
     }
 
     fn new_need(&self, object: Secured, name: &str, acl: Arc<Acl>, privileges: Option<Privileges>) -> Need {
-        let (role, newest_role) = self.open_views.last().map(|view| self.owners_of(view)).unzip();
+        let acting = match object {
+            Secured::Function(_) => self.refreshed_view(),
+            _ => self.acting_for(self.open_views.last()),
+        };
+        let (role, newest_role) = acting.map(|view| self.owners_of(view)).unzip();
         let newer_acl = self.schema.newer(&object).map(|it| it.acl).or((role != newest_role).then(|| acl.clone()));
         let newer_terms = newer_acl.map(|acl| Terms { role: newest_role, acl });
-        Need { privileges, object, name: name.into(), terms: Terms { role, acl }, newer_terms, is_policed: false }
+        let terms = Terms { role, acl };
+        Need { privileges, object, extent: Extent::Whole, name: name.into(), terms, newer_terms, is_policed: false }
     }
 
     /// In the snapshot, and in the newest catalog.
     pub fn owners_of(&self, view: &View) -> (RoleId, RoleId) {
         let rows = view.properties.materialized.and_then(|_| self.schema.table(&view.name));
-        let object = rows.map_or_else(|| Secured::View(view.name.clone()), |table| Secured::of(&table));
+        let object = rows.map_or_else(|| Secured::of_view(view), |table| Secured::of(&table));
         let owner = view.properties.acl().owner;
         (owner, self.schema.newer(&object).map_or(owner, |it| it.acl.owner))
     }
@@ -76,14 +81,22 @@ impl Resolver<'_> {
     }
 
     pub fn need(&self, table: &Table, privileges: impl Into<Option<Privileges>>) {
+        self.need_within(table, privileges, Extent::Whole);
+    }
+
+    pub fn need_on_columns(&self, table: &Table, privileges: Privileges, positions: &[usize]) {
+        positions.iter().for_each(|&at| self.need_within(table, privileges, Extent::Column(at)));
+    }
+
+    pub fn need_within(&self, table: &Table, privileges: impl Into<Option<Privileges>>, extent: Extent) {
         let need = self.new_need(Secured::of(table), &table.name, table.properties.acl(), privileges.into());
-        self.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), ..need });
+        self.needs.borrow_mut().push(Need { is_policed: self.is_policed(table), extent, ..need });
         self.rely_on_usage(&Secured::of(table), &table.schema);
     }
 
     pub fn need_on_view(&self, view: &View, privileges: Option<Privileges>) {
-        self.need_on(Secured::View(view.name.clone()), &view.name.name, view.properties.acl(), privileges);
-        self.rely_on_usage(&Secured::View(view.name.clone()), &view.name.schema);
+        self.need_on(Secured::of_view(view), &view.name.name, view.properties.acl(), privileges);
+        self.rely_on_usage(&Secured::of_view(view), &view.name.schema);
     }
 
     pub fn need_on_schema(&self, name: &str, privileges: Option<Privileges>) {
