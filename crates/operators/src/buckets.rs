@@ -16,6 +16,11 @@ const BUCKETS_PER_ENTRY: usize = 2;
 
 const PREFETCHED_ROWS: usize = 16;
 
+/// A larger table does not stay in a core's own cache, so its heads and entries are asked for this many rows ahead. Vectors
+/// load eight at a time, but wait for each eight (journal 3222).
+const CACHED_ENTRIES: usize = 1 << 15;
+const FAR_AHEAD_ROWS: usize = 48;
+
 /// So many rows tell whether a batch has runs.
 const SAMPLED_ROWS: usize = 257;
 
@@ -104,6 +109,16 @@ pub fn positions_where<T>(items: impl ExactSizeIterator<Item = T>, mut passes: i
     positions
 }
 
+/// Each of the `positions`, some time after that one of the `values` was asked for. There is at least one value.
+#[inline(always)]
+fn asked_ahead<T>(values: &[T], positions: &[u32]) -> impl ExactSizeIterator<Item = u32> {
+    positions.iter().enumerate().map(move |(row, &at)| {
+        let later = positions[(row + FAR_AHEAD_ROWS).min(positions.len() - 1)];
+        vectors::prefetch(values, (later as usize).min(values.len() - 1));
+        at
+    })
+}
+
 impl Buckets {
     pub const ENTRY_BYTES: usize = BUCKETS_PER_ENTRY * size_of::<u32>() + size_of::<Entry>();
 
@@ -175,13 +190,24 @@ impl Buckets {
     fn find_each(&self, codes: &[u64]) -> Vec<u32> {
         let (spread, heads, entries) = (self.spread, self.heads.as_slice(), self.entries.as_slice());
         let (firsts, buckets) = (Clamped::new(heads), heads.len());
-        let mut found =
-            with_spread!(spread, |place| vectors::map(codes, move |code| firsts.at_wide(place(code, buckets) as u64)));
+        let is_far = spread == Spread::Scattered && entries.len() > CACHED_ENTRIES;
+        let mut found = match is_far {
+            true => {
+                let places = vectors::map(codes, move |code| Spread::Scattered.place(code, buckets) as u32);
+                Vec::from_iter(asked_ahead(heads, &places).map(|place| firsts.at(place)))
+            }
+            false => with_spread!(spread, |place| vectors::map(codes, move |code| firsts
+                .at_wide(place(code, buckets) as u64))),
+        };
         let Some(last) = entries.len().checked_sub(1) else { return found };
         let is_other = move |at: u32, code: u64| (at != NONE) & ({ entries[last.min(at as usize)].code } != code);
         let all = Clamped::new(entries);
-        let others = vectors::bits_where(&found, codes, move |at, code| (at != NONE) & ({ all.at(at).code } != code));
-        let mut open = vectors::positions(&others);
+        let mut open = match is_far {
+            true => positions_where(asked_ahead(entries, &found).zip(codes), |(at, &code)| is_other(at, code)),
+            false => vectors::positions(&vectors::bits_where(&found, codes, move |at, code| {
+                (at != NONE) & ({ all.at(at).code } != code)
+            })),
+        };
         while !open.is_empty() {
             let (rows, found, mut count) = (open.as_mut_slice(), &mut found[..codes.len()], 0);
             for at in 0..rows.len() {
@@ -316,4 +342,22 @@ pub fn repeated<T: Clone>(value: T, count: usize) -> Vec<T> {
     }
     values.resize(count, value);
     values
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_table_finds_its_own_codes_and_no_others_on_both_sides_of_the_size_of_the_cache() {
+        let (mut buckets, step) = (Buckets::empty(), CACHED_ENTRIES as u32 / 3);
+        buckets.grow(6 * step as usize);
+        for end in (1..=6).map(|steps| steps * step) {
+            let codes = Vec::from_iter((0..u64::from(end)).map(|number| 2 * number));
+            assert_eq!(buckets.find_or_add(&codes), (Vec::from_iter(0..end), Vec::from_iter(end - step..end)));
+            let found = buckets.find(&Vec::from_iter(0..2 * u64::from(end)));
+            assert!(found.into_iter().eq((0..end).flat_map(|entry| [entry, NONE])));
+            assert!(buckets.find(&[]).is_empty());
+        }
+    }
 }
