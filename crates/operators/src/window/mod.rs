@@ -5,10 +5,13 @@
 //! So no partition has to fit into memory, and no row is visited more than a few times, except by a short sum of floats.
 
 mod call;
+mod distinct;
 mod frame;
 mod in_order;
 mod numbered;
 mod numbering;
+mod picking;
+mod pieces;
 pub mod shares;
 mod side_by_side;
 mod sliding;
@@ -53,7 +56,12 @@ pub fn run(plan: &Plan, window: &Window, input: Vec<Batches>, limits: &Limits) -
 
 /// The text of one frame may need all the memory that there is.
 fn joins_texts(window: &Window) -> bool {
-    window.calls.iter().any(|call| call.function == WindowFunction::Aggregate(Aggregate::StringAgg))
+    window.calls.iter().any(|call| {
+        matches!(
+            call.function,
+            WindowFunction::Aggregate(Aggregate::StringAgg) | WindowFunction::Excluding(Aggregate::StringAgg, _)
+        )
+    })
 }
 
 fn projection_to(output: &[Column], columns: &[Column], window: &Window) -> Result<Projection> {

@@ -27,6 +27,7 @@ mod join;
 mod json;
 mod marks;
 mod naming;
+mod newer;
 mod one_relation;
 mod ordered_set;
 mod origins;
@@ -51,6 +52,7 @@ mod sql_functions;
 mod star;
 mod steps;
 mod stored_types;
+mod summaries;
 mod types;
 mod values;
 mod views;
@@ -99,7 +101,7 @@ pub struct QueryBinder<'a> {
     pub draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
-    /// The WITH queries that are visible, outermost first, each with its number in `with_needs` unless it is recursive.
+    /// The WITH queries that are visible, outermost first, each with its number in `with_needs`, if it has one.
     ctes: Vec<(String, Rows, Option<usize>)>,
     with_needs: with_needs::WithNeeds,
     /// The position in `ctes` of each one that the text has named so far.
