@@ -475,5 +475,9 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3143](3143-large-uploads-and-the-metadata-service.md) Large uploads, and the metadata service
 - [3146](3146-joins-over-iceberg-against-duckdb.md) Joins over Iceberg against DuckDB
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
+- [3220](3220-where-cpu-and-bytes-go-with-text-keys.md) Where CPU and bytes go with text keys
+- [3221](3221-texts-are-shuffled-in-runs.md) Texts are shuffled in runs
+- [3222](3222-windows-leaders-and-prefetching.md) A window over a window, the first row of each key, and prefetching
+- [3223](3223-the-price-of-a-key-that-repeats.md) The price of a key that repeats
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
