@@ -37,6 +37,11 @@ pub struct Planned {
 }
 
 impl Planned {
+    /// `group` may also be the code of a reassignment, which runs on all nodes.
+    pub(crate) fn replica_group(&self) -> Option<u8> {
+        self.group.as_deref().copied().filter(|&group| usize::from(group) < executor::REPLICA_GROUPS)
+    }
+
     /// Whether it is a point plan that takes less of any node than a place in the cluster's queue does of the leader.
     pub fn is_light(&self) -> bool {
         let fetch = |plan: &Plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch.is_light) } else { None };
@@ -59,7 +64,7 @@ impl Judge for Watching<'_> {
 
 impl Run {
     pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
-        let all = self.scope.node.executor.assignments(self.view.snapshot.shard_map(), avoided)?;
+        let all = self.scope.node.executor.assignments(&self.view.snapshot, avoided)?;
         self.plan_for_few_nodes(query, goal, &all)?
             .map_or_else(|| self.plan_on_all_nodes(query, goal, &all, avoided), Ok)
     }
