@@ -477,3 +477,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
+- [3240](3240-replica-groups-lie-evenly.md) Replica groups lie evenly on the machines
+- [3241](3241-tickets-by-replica-group.md) Tickets and room by replica group
+- [3242](3242-fewer-looks-at-the-clock-and-the-memory.md) Fewer looks at the clock and the memory
+- [3243](3243-a-profile-guided-package.md) A profile-guided package
+- [3244](3244-where-the-time-goes-with-even-groups.md) Where the time goes, with even groups

@@ -208,3 +208,20 @@ async fn a_transaction_sees_its_own_changes_and_nobody_else_does() {
     let taken = base.with_uncommitted(&[Change::CreateTable(table(fresh.id, "orders").into())]);
     assert_eq!(taken.unwrap_err().state, SqlState::DUPLICATE_TABLE);
 }
+
+#[tokio::test]
+async fn queries_of_different_nodes_are_sent_to_different_replica_groups() {
+    use crate::{Claim, Class, Room};
+
+    // It has one heavy ticket.
+    let cluster = Cluster::start(3).await;
+    let ticket = async |node: usize| {
+        let room = Room::InGroup { group: 1, percent: 50 };
+        let claim = Claim { room, ..Claim::new("ann", Class::Heavy, false) };
+        cluster::patiently(cluster.node(node).ticket(claim)).await.unwrap()
+    };
+    let (first, second, third) = (ticket(0).await, ticket(1).await, ticket(2).await);
+    assert_eq!([first.group(), second.group(), third.group()], [1, 0, 2].map(Some));
+    drop(third);
+    assert_eq!(ticket(0).await.group(), Some(2));
+}
