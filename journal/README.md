@@ -484,3 +484,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3200](3200-loads-grow-with-the-cluster.md) Admission of loads grows with the cluster
 - [3201](3201-what-merges-and-copies-of-files-cost.md) What merges and the copies of files cost
 - [3202](3202-an-empty-string-was-slow-to-compare.md) An empty string was slow to compare
+- [3240](3240-replica-groups-lie-evenly.md) Replica groups lie evenly on the machines
+- [3241](3241-tickets-by-replica-group.md) Tickets and room by replica group
+- [3242](3242-fewer-looks-at-the-clock-and-the-memory.md) Fewer looks at the clock and the memory
+- [3243](3243-a-profile-guided-package.md) A profile-guided package
+- [3244](3244-where-the-time-goes-with-even-groups.md) Where the time goes, with even groups
