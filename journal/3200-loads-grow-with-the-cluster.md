@@ -15,6 +15,8 @@ so queries keep their half, and none is granted while a query waits. Below twelv
 
 A write used to take 4 MiB on each node even when it was refused memory, which 48 loads cannot. Loads now share three quarters of the pool for that.
 
+**It was not measured.** The rule has tests in the queue, but no cluster ran more loads than before, so neither the time of the 69 GB nor the nodes' memory under 32 such loads is known. The case `crowd` of `benchmarks/writes.py` is written for that, and has not been run.
+
 ## One COPY on more threads
 
 **Wrong guess.** 3040 says that a COPY is parsed on one thread. It was parsed on up to four, and those nodes had one. The limit is now eight. Each parser still needs its own reservation.

@@ -10,4 +10,11 @@ So the time went into comparing no bytes. An empty `String` points at address 1.
 | 3.0%, checking a text for UTF-8 and then for zeros | One pass over words finds both for ASCII. Any other text takes the old way |
 | 1.0%, UUIDs | A table for the digits, in place of a branch between digits and letters |
 
-[3201](3201-what-merges-and-copies-of-files-cost.md) has the loads' figures.
+| Share of the samples of Night's load into three nodes, two runs each in turn | before | after |
+|---|---|---|
+| The threads that parse | 30.6%, 30.0 | 23.8, 24.6 |
+| `memcmp` | 6.5, 6.3 | 0.7, 0.5 |
+| Appending a text, with its checks | 5.8, 5.7 | 2.6, 2.6 |
+| UUIDs | 1.0, 1.0 | 1.1, 1.0 |
+
+By those shares the load takes 8% less. The machine was too busy for its core-seconds to show that: 6.1, 6.9 and 4.5 before, and 7.1, 5.7 and 5.3 after. **The table of digits gained nothing.**

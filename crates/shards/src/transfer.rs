@@ -83,7 +83,7 @@ impl Shards {
         let answer = async {
             match request? {
                 Request::Store(file, fingerprint) => {
-                    let received = transport::writing_here(self.receive(&mut channel, fingerprint, Pace::Full)).await?;
+                    let received = self.receive(&mut channel, fingerprint, Pace::Full).await?;
                     tokio::select! {
                         biased;
                         named = self.name(received, file) => named,
@@ -366,18 +366,14 @@ impl Shards {
         pace: Pace,
         on_progress: impl Fn(),
     ) -> Result<()> {
-        // Waking the I/O thread for each chunk would cost more than reading and sending it (journal 3201).
-        transport::writing_here(async {
-            for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
-                let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
-                memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
-                self.0.throttle.pass(chunk.len() as u64, pace).await;
-                channel.send(chunk.into()).await?;
-                on_progress();
-            }
-            Ok(())
-        })
-        .await
+        for offset in (0..bytes).step_by(CHUNK_BYTES as usize) {
+            let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
+            memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
+            self.0.throttle.pass(chunk.len() as u64, pace).await;
+            channel.send(chunk.into()).await?;
+            on_progress();
+        }
+        Ok(())
     }
 }
 

@@ -29,11 +29,11 @@ thread_local! {
 }
 
 /// After each poll of `work`, the polling thread writes what that poll has queued, with one write for each socket.
-/// So the polls must be short. A thread that may not write wakes the I/O thread then, and not for each frame.
+/// So the polls must be short.
 pub async fn writing_here<T>(work: impl Future<Output = T>) -> T {
     let mut work = pin!(work);
     poll_fn(|context| {
-        let is_outermost = QUEUED.with_borrow(Option::is_none);
+        let is_outermost = MAY_WRITE.get() && QUEUED.with_borrow(Option::is_none);
         let _flush = is_outermost.then(|| {
             QUEUED.set(Some(Vec::new()));
             FlushOnDrop
@@ -117,11 +117,10 @@ impl Writer {
 
     /// One write, for any other thread. What is left goes to the I/O thread.
     fn write_or_hand_over(&self) {
-        let has_written_all =
-            MAY_WRITE.get().then(|| self.unwritten.try_lock()).flatten().is_some_and(|mut unwritten| {
-                unwritten.error = self.write_some(&mut unwritten).err();
-                unwritten.error.is_none() && unwritten.output.bytes.is_empty()
-            });
+        let has_written_all = self.unwritten.try_lock().is_some_and(|mut unwritten| {
+            unwritten.error = self.write_some(&mut unwritten).err();
+            unwritten.error.is_none() && unwritten.output.bytes.is_empty()
+        });
         if !has_written_all || self.connection.state.lock().has_output() {
             self.connection.changed.notify_one();
         }
