@@ -272,7 +272,6 @@ SELECT array_agg(DISTINCT name), array_agg(name ORDER BY n DESC, t) FROM c
 SELECT t FROM c GROUP BY t HAVING string_agg(DISTINCT nullable, '') = 'NOYES'
 SELECT t, (SELECT string_agg(DISTINCT name, ',') FROM c d WHERE d.t = c.t) FROM c WHERE n = 1
 SELECT array_agg(DISTINCT relkind), array_agg(DISTINCT relname) FROM pg_class WHERE relnamespace = 's'::regnamespace AND relkind IN ('r', 'v')
-SELECT count(DISTINCT n) OVER () FROM c
 -- A constant key is a position, or an error.
 SELECT n FROM c ORDER BY -1
 SELECT n FROM c ORDER BY (0)

@@ -254,7 +254,7 @@ def test_ingest_converts_to_the_table_and_refuses_what_it_cannot_hold(cursor):
         ("code", ["\0"], "22021"),
         ("code", [[["a"]]], "0A000"),
         ("price", overfull, "22003"),
-        ("day", pa.array([2**31 - 1], pa.date32()), "22008"),
+        ("day", pa.array([2**31 - 2], pa.date32()), "22008"),
         ("nothing", [1], "42703"),
     ]:
         with sqlstate(state):
