@@ -57,6 +57,25 @@ async fn every_type_goes_to_files_and_comes_back_as_it_was() {
 }
 
 #[tokio::test]
+async fn infinite_times_go_to_files_and_backups_and_come_back() {
+    let (cluster, admin, lake) = with_lake(1).await;
+    admin.run("CREATE TABLE t AS SELECT 1 AS id, date 'infinity' AS d, timestamptz '-infinity' AS z").await;
+    admin.run("CREATE TABLE back (LIKE t)").await;
+    for name in ["a.parquet", "a.csv"] {
+        admin.run(&format!("COPY t TO '{lake}/{name}'")).await;
+        admin.run(&format!("COPY back FROM '{lake}/{name}'")).await;
+    }
+    let found = format!("SELECT * FROM read_parquet('{lake}/a.parquet') WHERE d = 'infinity' AND z >= '-infinity'");
+    assert_eq!(admin.rows(&found).await, ["1|infinity|-infinity"]);
+    assert_eq!(admin.state(&format!("COPY t TO '{lake}/table' (FORMAT iceberg)")).await, "0A000");
+    admin.run("DROP LOCATION lake").await;
+    let restored = Cluster::start(1).await;
+    crate::files::tool(&cluster, &["backup", "saved"]).await.unwrap();
+    crate::files::tool(&restored, &["restore", cluster.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    assert_eq!(restored.connect(1).await.rows("SELECT * FROM back").await, ["1|infinity|-infinity"; 2]);
+}
+
+#[tokio::test]
 async fn very_large_and_very_small_quotients_are_exported_with_all_their_digits() {
     let (_cluster, admin, lake) = with_lake(3).await;
     admin.run("CREATE TABLE t AS SELECT n FROM generate_series(1, 99) n").await;
