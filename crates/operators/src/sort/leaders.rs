@@ -191,13 +191,16 @@ impl Leader {
         let (own, rest) = (prefix(key), key.get(size_of::<u128>()..).unwrap_or_default());
         // No key is the start of another, so the zeros behind a short one decide nothing.
         let best = u128::from(self.prefix[0]) << 64 | u128::from(self.prefix[1]);
-        match own.cmp(&best).then_with(|| rest.cmp(&bytes[self.rest.clone()])) {
+        // Most keys have no rest. Comparing or copying nothing is still a call, and slow where nothing is allocated.
+        let by_rest = || if rest.is_empty() { 0.cmp(&self.rest.len()) } else { rest.cmp(&bytes[self.rest.clone()]) };
+        match own.cmp(&best).then_with(by_rest) {
             Ordering::Greater if self.serial > 0 => return 0,
             Ordering::Equal if self.serial > 0 => return self.serial,
             _ => {}
         }
         let start = if rest.len() <= self.rest.len() { self.rest.start } else { bytes.len() };
         match start == bytes.len() {
+            _ if rest.is_empty() => {}
             true => bytes.extend_from_slice(rest),
             false => bytes[start..][..rest.len()].copy_from_slice(rest),
         }
