@@ -18,6 +18,9 @@ Both windows over 875,000 rows took 335 ms and take 294, while the query's other
 Rows that had led were checked again by making their keys a second and a third time, and comparing those with the leader's. Now each key that takes the lead gets a serial number, and a row still leads if it has its partition's number.
 Only the part of a key beyond its first 16 bytes is stored apart. Over 3 million rows that took 766 ms and takes 667. Its share of the profile fell from 5.7% to 5.2%. Most of the rest is the table of keys.
 
+A million rows on three nodes, nine runs in turn, as least, median and most: with 200,000 keys 223, 303 and 444 ms before, and 169, 281 and 334 after. With 900,000 keys 271, 343 and 664 before, and 225, 380 and 658 after.
+So where nearly every row leads, no gain is shown, and an earlier single run read 244 against the old build's 148.
+
 `min` and `max` of texts no longer flatten a dictionary, and prefetch if groups are many. Such an aggregation took 564 ms and takes 515.
 
 ## Prefetching in hash tables

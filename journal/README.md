@@ -479,6 +479,7 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3221](3221-texts-are-shuffled-in-runs.md) Texts are shuffled in runs
 - [3222](3222-windows-leaders-and-prefetching.md) A window over a window, the first row of each key, and prefetching
 - [3223](3223-the-price-of-a-key-that-repeats.md) The price of a key that repeats
+- [3224](3224-why-sorts-gain-less-than-eight-times.md) Why sorts gain less than eight times, and the other checks of text keys
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
 - [3200](3200-loads-grow-with-the-cluster.md) Admission of loads grows with the cluster

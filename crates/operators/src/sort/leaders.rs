@@ -191,7 +191,7 @@ impl Leader {
         let (own, rest) = (prefix(key), key.get(size_of::<u128>()..).unwrap_or_default());
         // No key is the start of another, so the zeros behind a short one decide nothing.
         let best = u128::from(self.prefix[0]) << 64 | u128::from(self.prefix[1]);
-        // Most keys have no rest. Comparing or copying nothing is still a call, and slow where nothing is allocated.
+        // Most keys have no rest. Comparing or copying nothing would still be a call.
         let by_rest = || if rest.is_empty() { 0.cmp(&self.rest.len()) } else { rest.cmp(&bytes[self.rest.clone()]) };
         match own.cmp(&best).then_with(by_rest) {
             Ordering::Greater if self.serial > 0 => return 0,
