@@ -300,16 +300,22 @@ async fn past_states_take_no_memory_once_the_catalogs_caches_are_full() {
     let (client, reader) = (numbers(&cluster, 100).await, cluster.connect(2).await);
     let columns = list(100, ", ", |at| format!("md5(i::text) AS c{at}"));
     client.run(&format!("CREATE TABLE w AS SELECT i, {columns} FROM t DISTRIBUTED BY (i)")).await;
-    reader.run("BEGIN; SELECT count(*) FROM w").await;
+    let totals = "SELECT count(*), sum(i), max(c7) FROM w";
+    reader.run("BEGIN").await;
+    let first = reader.row(totals).await;
     let churn = async |rounds| {
         for _ in 0..rounds {
-            client.run(&format!("TRUNCATE w; INSERT INTO w SELECT i, {columns} FROM t")).await;
+            client.run(&format!("TRUNCATE w; INSERT INTO w SELECT i, {columns} FROM t WHERE i > 1")).await;
         }
         cluster.nodes().iter().map(anonymous_bytes).min().unwrap()
     };
     let (before, after) = (churn(150).await, churn(150).await);
     assert!(after < before + 5 * MIB, "{before} bytes became {after}");
     assert_eq!(client.row("SELECT count(*) FROM shardline.past_states").await, "300");
+    cluster.kill([3]).await;
+    cluster.launcher("up").await;
+    assert!(anonymous_bytes(&cluster.node(3)) < 32 * MIB);
+    assert_eq!(reader.row(totals).await, first);
 }
 
 #[tokio::test]

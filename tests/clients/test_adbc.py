@@ -260,6 +260,8 @@ def test_ingest_converts_to_the_table_and_refuses_what_it_cannot_hold(cursor):
         with sqlstate(state):
             cursor.adbc_ingest("t", pa.table(good | {name: values}), mode="append")
     assert rows(cursor, "SELECT * FROM t") == [(1, None, Decimal("1.3"), None, UUID)]
+    cursor.adbc_ingest("t", pa.table(good | {"day": pa.array([2**31 - 1], pa.date32())}), mode="append")
+    assert rows(cursor, "SELECT max(day)::text FROM t") == [("infinity",)]
 
 
 @flight_only
