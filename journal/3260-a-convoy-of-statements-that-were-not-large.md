@@ -35,3 +35,26 @@ Only the last two were built.
 
 **Tests.** `statements_that_are_large_only_in_their_plans_run_side_by_side` in the simulation, and `a_cheap_wave_is_followed_by_all_the_rest_unless_work_has_been_lost_or_is_always_kept`.
 The simulation's turns take no time, so it cannot show the second.
+
+## Measured
+
+The new build ran only the two steps that had failed, once, at a load of 170 to 250. The two changes were not measured apart.
+
+| | cfbf0406 | new |
+|---|---|---|
+| The longest statement, during the churn and the full disk | 84 s | 7 s |
+| The longest during the drain | 151 s | 25 s |
+| The drain | not ended after 540 s | ended after about 280 s |
+
+Both runs shared their cores with other work, the old one's drain with a compiler. The new drain ended some 50 seconds after a transaction that had begun 80 seconds into it.
+Heavy statements still waited over 20 seconds while a compiler ran beside them, since nodes of 128 MiB have only two heavy tickets.
+
+`long_statements.py` ran on the new build at the same time, so its ratios say more of the machine than of the product. All answers were right.
+
+| statement | calm, beside kills | kill every 20 s | every 10 s | calm, beside SIGTERM | SIGTERM every 20 s | every 10 s |
+|---|---|---|---|---|---|---|
+| query | 118 s | 1.14 | 0.50 | 123 s | 1.25 | 0.68 |
+| `CREATE TABLE AS` | 28 s | 0.78 | 1.04 | 17 s | 1.48 | 1.22 |
+| `INSERT` | 30 s | **2.19** | 1.37 | 26 s | **2.70** | **2.51** |
+
+The aim is 2. The compiler started about when the `INSERT`s met their faults, which may be all of the miss. That needs a quiet machine.

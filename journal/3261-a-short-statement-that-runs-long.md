@@ -16,3 +16,6 @@ It keeps its short ticket, until others wait for that. It keeps no work and leav
 A query first had 200 ms. But one that is rightly short comes near that on a slow machine, and in a crowd of short statements it would then get a tenth of a core.
 
 The cost is two readings of the clock in each turn of a short statement.
+
+**Measured**, once, with the command of 3080 on two nodes and phases of 15 seconds, at a load of 160 to 270. The slowest of 19 queries waited 2.29 times as long as alone, and the writers kept 0.50 of their speed. All answers were right.
+3080 had 7.4 and 0.46, on another day. A run of the old build, and a second of the new, did not end in their time. So the gain is likely but not proved, and the aim of 2 is missed.
