@@ -475,8 +475,18 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3143](3143-large-uploads-and-the-metadata-service.md) Large uploads, and the metadata service
 - [3146](3146-joins-over-iceberg-against-duckdb.md) Joins over Iceberg against DuckDB
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
+- [3220](3220-where-cpu-and-bytes-go-with-text-keys.md) Where CPU and bytes go with text keys
+- [3221](3221-texts-are-shuffled-in-runs.md) Texts are shuffled in runs
+- [3222](3222-windows-leaders-and-prefetching.md) A window over a window, the first row of each key, and prefetching
+- [3223](3223-the-price-of-a-key-that-repeats.md) The price of a key that repeats
+- [3224](3224-why-sorts-gain-less-than-eight-times.md) Why sorts gain less than eight times, and the other checks of text keys
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
 - [3200](3200-loads-grow-with-the-cluster.md) Admission of loads grows with the cluster
 - [3201](3201-what-merges-and-copies-of-files-cost.md) What merges and the copies of files cost
 - [3202](3202-an-empty-string-was-slow-to-compare.md) An empty string was slow to compare
+- [3240](3240-replica-groups-lie-evenly.md) Replica groups lie evenly on the machines
+- [3241](3241-tickets-by-replica-group.md) Tickets and room by replica group
+- [3242](3242-fewer-looks-at-the-clock-and-the-memory.md) Fewer looks at the clock and the memory
+- [3243](3243-a-profile-guided-package.md) A profile-guided package
+- [3244](3244-where-the-time-goes-with-even-groups.md) Where the time goes, with even groups
