@@ -58,3 +58,7 @@ Heavy statements still waited over 20 seconds while a compiler ran beside them, 
 | `INSERT` | 30 s | **2.19** | 1.37 | 26 s | **2.70** | **2.51** |
 
 The aim is 2. The compiler started about when the `INSERT`s met their faults, which may be all of the miss. That needs a quiet machine.
+The runs of `COPY` were stopped for lack of time, after calm ones of 218 and 232 seconds.
+
+**The new run's verdict was still a failure, by one statement** of 21,781. It waited 15 seconds where 9 are allowed. It was sent in the last seconds of the churn's step, and ended during the resets of the next, so the table counts it there.
+No row was lost, no answer was wrong, and no statement took over 30 seconds.
