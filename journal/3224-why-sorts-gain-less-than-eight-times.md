@@ -33,4 +33,5 @@ Single runs on the same crowded machine, before the prefetching of [3222](3222-w
 | `concat_ws`, its digest, that read five times, and casts to text | 1.6, 0.9, 0.9, 0.9 | **2.3**, 1.0, 1.0, 1.0 |
 | Three ways to update one column | **30 to 40** | **26 to 54** |
 
-DuckDB's own times differed by up to a factor of two between these runs. The latest row was therefore timed again with the builds in turn ([3222](3222-windows-leaders-and-prefetching.md)). The distinct counts were not.
+DuckDB's own times differed by up to a factor of two between these runs. The latest row was therefore timed again with the builds in turn ([3222](3222-windows-leaders-and-prefetching.md)).
+So were the two distinct counts, in two series of five: medians of 917 ms before and 1,135 after, and then 1,623 and 1,484, where the old build sometimes left a node out. Neither a gain nor a loss of CPU is shown. They move 17.4 MB instead of 19.2.
