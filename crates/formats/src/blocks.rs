@@ -22,7 +22,11 @@ use expression::{ColumnBuilder, ColumnWriter, TimeZone};
 use model::{BATCH_BYTES, Error, Physical, Result, Type};
 use sql::{CopyFormat, CopyOptions};
 
-use crate::{columns::add_sizes, fields::bad_format, parser::most_rows};
+use crate::{
+    columns::{add_sizes, with_foreign_infinities},
+    fields::bad_format,
+    parser::most_rows,
+};
 
 const _: () = assert!(cfg!(target_endian = "little"), "values are copied as they are in memory");
 
@@ -90,7 +94,7 @@ fn write_column(array: &ArrayRef, ty: Type, out: &mut Vec<u8>) {
     }
     match layout(ty) {
         Layout::Fixed(bytes) => {
-            let data = array.to_data();
+            let data = with_foreign_infinities(array).to_data();
             out.extend_from_slice(&data.buffers()[0][data.offset() * bytes..][..rows * bytes]);
         }
         Layout::ShortNumeric => {
