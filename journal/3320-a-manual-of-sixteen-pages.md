@@ -17,6 +17,8 @@ The old "Limits" had 57 entries, of which most were slow cases or needless error
 
 **A wrong guess:** that the table of numerics' scales could go, since it only repeats PostgreSQL. Promise P16 is defined by it. Every promise that names a table now links to it, and a test fails if that link breaks.
 
+A reviewer also found a leak that the cut had dropped: how long a statement takes can depend on rows that a *policy* hides. Comparing the old and new pages' identifiers had brought back about forty details, but cannot find a lost word like that.
+
 `tests/clients/test_manual.py` runs the examples that need only a local cluster. Those that need S3, a PostgreSQL server or several machines are not run from the page.
 
 ## Numbers for releases
