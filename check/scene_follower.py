@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import chain
 from launched import Launched, Node
@@ -35,7 +36,10 @@ def at_source(stage: Stage, name: str) -> Client:
 def postgres(stage: Stage) -> Iterator[None]:
     programs = max(Path("/usr/lib/postgresql").glob("*/bin"))
     user = "postgres" if os.geteuid() == 0 else None  # It refuses to run as root.
-    with socket.create_server(("127.0.0.1", 0)) as free:
+    node = urlsplit(stage.cluster.dsns()[0])
+    with socket.create_connection((node.hostname, node.port or 0)) as towards_nodes:
+        host = towards_nodes.getsockname()[0]
+    with socket.create_server((host, 0)) as free:
         port = free.getsockname()[1]
     with tempfile.TemporaryDirectory() as home:
 
@@ -46,8 +50,10 @@ def postgres(stage: Stage) -> Iterator[None]:
         if user:
             shutil.chown(home, user)
         run("initdb", "-A", "trust", "-U", "postgres", "-E", "UTF8", "--no-sync")
-        run("pg_ctl", "-w", "-l", f"{home}/log", "-o", f"-k {home} -p {port} -F -c wal_level=logical", "start")
-        (stage.record / "source").write_text(f"host=127.0.0.1 port={port} user=postgres dbname=postgres")
+        Path(home, "data/pg_hba.conf").write_text("host all all samenet trust")
+        options = f"-k {home} -h {host} -p {port} -F -c wal_level=logical"
+        run("pg_ctl", "-w", "-l", f"{home}/log", "-o", options, "start")
+        (stage.record / "source").write_text(f"host={host} port={port} user=postgres dbname=postgres")
         try:
             yield
         finally:

@@ -113,7 +113,8 @@ def judge(record: list[Call]) -> Iterator[Breach]:
         epochs = range(max(done, default=0), max((it.number for it in changes if it.start < call.end), default=0) + 1)
         answers: list[Rows] = [[] if is_write else [[it % LABELS, ROWS_A_LABEL]] for it in epochs if is_granted(it)]
         if call.state == "ok" and call.rows not in answers:
-            yield "a right or a policy outlived its change", call
+            is_torn = not is_write and not call.rows and len(answers) > 1
+            yield "no row beside a change of policy" if is_torn else "a right or a policy outlived its change", call
         if call.state == REFUSED and all(map(is_granted, epochs)):
             yield "a right was not granted", call
 

@@ -28,6 +28,7 @@ import scene_iceberg
 import scene_keys
 import scene_lake
 import scene_rights
+import scene_rota
 import scene_shop
 import scene_tenants
 import schedule
@@ -45,6 +46,7 @@ SCENES = {
     "tenants": scene_tenants.SCENE,
     "iceberg": scene_iceberg.SCENE,
     "follower": scene_follower.SCENE,
+    "rota": scene_rota.SCENE,
 }
 NARROW_ROWS = 1500  # By default, the first tables of a small cluster are not narrow.
 SIGNALS = "kill,slow,pause-leader,add,kill-leader,pause,stop,kill,kill-all"

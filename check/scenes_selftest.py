@@ -10,6 +10,7 @@ import scene_history
 import scene_iceberg
 import scene_lake
 import scene_rights
+import scene_rota
 from scene import Breach, Call, Rows
 from scenes import judge_errors
 
@@ -103,6 +104,11 @@ class Verdicts(unittest.TestCase):
         self.assertEqual(verdict(judge, call("iceberg append", 1), seen), "")
         self.assertIn("missing", verdict(judge, call("iceberg append", 1), call("iceberg census")))
         self.assertIn("never committed", verdict(judge, call("iceberg append", 1, state="58S01"), seen))
+
+    def test_rota(self) -> None:
+        self.assertEqual(verdict(scene_rota.judge, call("rota", 0, [[1, 2]])), "")
+        self.assertIn("skew", verdict(scene_rota.judge, call("rota", 0, [[0, 3]])))
+        self.assertIn("doubled", verdict(scene_rota.judge, call("rota", 0, [[2, 2]])))
 
     def test_errors(self) -> None:
         failed = Call("load", "", "n1", 1, 2, state="58000")

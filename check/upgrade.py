@@ -36,7 +36,9 @@ def two_builds(args: argparse.Namespace, cluster: Launched) -> Iterator[scenes.I
         if kind in ("kill-all", "pause"):
             new.inflict(kind, rng)
             return [it["name"] for it in new.victims]
-        node = rng.choice([it for it in new.nodes() if kind == "kill" or builds[it["name"]] is old])
+        # The old launcher may refuse a cluster.json that the new one has written, so it then starts no node.
+        build = new if kind == "kill" and new in builds.values() else old
+        node = rng.choice([it for it in new.nodes() if builds[it["name"]] is build])
         if kind == "kill" or rng.random() < 0.3:
             os.kill(node["pid"], signal.SIGKILL)
             time.sleep(rng.choice([0.2, 3]))
@@ -69,7 +71,7 @@ def steps(nodes: int, rng: random.Random) -> Iterator[str]:
 if __name__ == "__main__":
     parser = scenes.common_options(__doc__, "keys,shop,rights,lake,tenants")
     parser.add_argument("--old", type=Path, required=True, help="the program of the earlier release")
-    parser.set_defaults(machines=False)
+    parser.set_defaults(machines=False, options="--memory 128MiB --threads 2 --spill 256MiB")
     arguments = parser.parse_args()
     if not arguments.judge:
         scenes.play(arguments, two_builds, lambda rng: steps(arguments.nodes, rng))
