@@ -1,6 +1,6 @@
 """Records the clients of several scenes while nodes fail, and judges the record.
 
-It starts a cluster of its own. See docs/promises.md.
+It starts a cluster of its own. See promises.md.
 """
 
 import argparse

@@ -4,6 +4,7 @@
 mod alter;
 mod annotations;
 mod batches;
+mod chain;
 mod copy;
 mod cursors;
 mod depth;
@@ -12,6 +13,7 @@ mod dialect;
 mod enums;
 mod escapes;
 mod files;
+mod functions;
 mod grants;
 mod history;
 mod insert;
@@ -20,12 +22,14 @@ mod materialized;
 mod merge;
 mod modify;
 mod names;
+mod new_words;
 mod offsets;
 mod partitions;
 mod policies;
 mod prepared;
 mod reader;
 mod resource_groups;
+mod select_into;
 mod sequences;
 mod session;
 mod signals;
@@ -42,9 +46,11 @@ use std::sync::Arc;
 
 pub use alter::{Action, ColumnChange};
 pub use annotations::{Commented, IndexDefinition};
+pub use chain::{Chain, Link};
 pub use derived::DerivedSyntax;
 pub use dialect::{BETWEEN_SYMMETRIC, NOT_BETWEEN_SYMMETRIC};
 pub use enums::TypeCommand;
+pub use functions::{FunctionCommand, FunctionDefinition, FunctionName, FunctionResult, stored_name};
 pub use grants::Targets;
 pub use history::HistoryCommand;
 pub use insert::{Arbiter, Insert, OnConflict};
@@ -66,7 +72,7 @@ pub use signals::Signal;
 pub use split::{controls_transaction, has_begin, memory_needed, names_after_only};
 use sqlparser::ast;
 pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
-pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Including, Lifetime};
+pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Existing, Including, Lifetime};
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 
@@ -159,6 +165,7 @@ impl Parsed {
                 | Syntax::Insert(_)
                 | Syntax::Modify(_)
                 | Syntax::Merge(_)
+                | Syntax::Chain(_)
                 | Syntax::Declare { .. }
                 | Syntax::Explain { .. }
                 | Syntax::CreateTable { contents: Contents::Query { .. }, .. }
@@ -254,7 +261,7 @@ impl Parsed {
 
     /// PostgreSQL's name for it, if it is a write that may have RETURNING.
     pub fn write_tag(&self) -> Option<&'static str> {
-        match self.syntax() {
+        match if let Syntax::Chain(chain) = self.syntax() { &chain.last } else { self.syntax() } {
             Syntax::Insert(_) => Some("INSERT"),
             Syntax::Modify(modify) => Some(modify.tag()),
             _ => None,
@@ -264,6 +271,11 @@ impl Parsed {
     /// Whether it is a query and nothing more.
     pub fn is_query(&self) -> bool {
         matches!(self.syntax(), Syntax::Query(_))
+    }
+
+    /// As `is_query`, without a COPY, a cursor or a signal around it.
+    pub(crate) fn is_plain_query(&self) -> bool {
+        matches!(self.0.1, Syntax::Query(_))
     }
 
     /// The query that it is, or whose rows it would store or explain.
@@ -296,6 +308,18 @@ impl Parsed {
                 | Syntax::ReadLock(_)
                 | Syntax::CancelQuery(_)
         )
+    }
+
+    /// Its kind in `shardline.audit`, which has all writes but those of rows.
+    pub fn audited_as(&self) -> Option<&'static str> {
+        match if let Syntax::Explain { statement, .. } = self.syntax() { statement } else { self.syntax() } {
+            _ if !self.writes() => None,
+            Syntax::Chain(_) => None,
+            Syntax::Query(_) | Syntax::Insert(_) | Syntax::Merge(_) | Syntax::Modify(_) | Syntax::Replicate(_) => None,
+            Syntax::Copy { .. } | Syntax::CopyFromFiles { .. } | Syntax::Refresh { .. } | Syntax::Analyze(_) => None,
+            Syntax::User(_) | Syntax::Acl { .. } | Syntax::Policy(..) | Syntax::Location(_) => Some("rights"),
+            _ => Some("definition"),
+        }
     }
 
     /// The least that its role must have in the whole cluster. `Bound::needs` says what it takes on single objects.
@@ -331,7 +355,7 @@ pub enum Syntax {
     CopyToFiles { query: Box<Syntax>, path: String, options: FileOptions },
     Declare { query: Box<Syntax>, cursor: Declaration },
     Signal { query: Box<Syntax>, calls: Vec<(usize, Signal)> },
-    CreateTable { name: Name, if_not_exists: bool, contents: Contents, layout: Layout, lifetime: Lifetime },
+    CreateTable { name: Name, existing: Existing, contents: Contents, layout: Layout, lifetime: Lifetime },
     CreateView(ViewDefinition),
     CreateMaterialized(Box<MaterializedDefinition>),
     Refresh { name: Name, with_data: bool },
@@ -361,6 +385,8 @@ pub enum Syntax {
     Subscription(SubscriptionCommand),
     Replicate(Box<crate::ReplicatedChanges>),
     History(Box<HistoryCommand>),
+    Function(Box<FunctionCommand>),
+    Chain(Box<Chain>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]

@@ -104,7 +104,7 @@ impl Directory<'_> {
     fn fill(&self, table: &str, rows: &mut Rows) -> Result<()> {
         match table {
             "pg_attrdef" => self.each_relation(|it| it.table.map_or(Ok(()), |table| self.defaults(table, rows))),
-            "pg_attribute" => self.each_relation_or_part(|relation| attributes(relation, rows)),
+            "pg_attribute" => self.each_relation_or_part(|relation| attributes(self, relation, rows)),
             "pg_class" => self.each_relation_or_part(|relation| self.class(relation, rows)),
             "pg_constraint" => self.each_relation(|relation| self.constraints(relation, rows)),
             "pg_cursors" => self.cursors.iter().try_for_each(|(name, with_hold)| rows.add(&[name, with_hold])),
@@ -117,6 +117,7 @@ impl Directory<'_> {
                     self.dependencies_by_name(&relation, rows)?;
                     self.dependencies(relation, rows)
                 })?;
+                self.function_dependencies(rows)?;
                 self.partition_dependencies(rows)
             }
             "pg_inherits" => self.inheritance(rows),
@@ -144,6 +145,7 @@ impl Directory<'_> {
             }),
             // To PostgreSQL a view is a rule, which here has the OID of its view.
             "pg_rewrite" => self.each_relation(|it| it.view.map_or(Ok(()), |_| rows.add(&[&it.oid, &it.oid]))),
+            "pg_proc" => built_in::fill(table, rows).and_then(|()| self.sql_functions(rows)),
             "pg_enum" => self.enum_labels(rows),
             "pg_type" => built_in::fill(table, rows).and_then(|()| self.enum_types(rows)),
             "pg_settings" => self.settings().try_for_each(|(name, value)| rows.add(&[name, value])),
@@ -267,11 +269,15 @@ impl Directory<'_> {
             .iter()
             .filter_map(|it| it.table.map(oid_of_origin).or(self.names.relations.get(&it.name).copied()));
         let all: BTreeSet<_> = read.map(|read| (read, 'n')).chain([(oid, 'i')]).collect();
-        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &PG_CLASS, read, &0, kind]))
+        all.iter().try_for_each(|(read, kind)| rows.add(&[&PG_REWRITE, &oid, &self.class_of(*read), read, &0, kind]))
     }
 }
 
-fn attributes(Described { oid, columns, properties, table, .. }: Described, rows: &mut Rows) -> Result<()> {
+fn attributes(
+    directory: &Directory,
+    Described { oid, columns, properties, table, .. }: Described,
+    rows: &mut Rows,
+) -> Result<()> {
     let system =
         SYSTEM_COLUMNS.into_iter().filter(|_| table.is_some()).zip(1..).map(|((name, ty), n)| (name, ty, -n, None));
     let own = columns.iter().enumerate().map(|(at, it)| (&*it.name, oids::oid(it.ty), at as i16 + 1, Some((at, it))));
@@ -309,6 +315,7 @@ fn attributes(Described { oid, columns, properties, table, .. }: Described, rows
             } else {
                 ty.collation
             },
+            &directory.acl_text(at.zip(properties.acl.as_ref()).and_then(|(at, acl)| acl.columns.get(&at))),
         ])
     })
 }

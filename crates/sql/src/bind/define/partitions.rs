@@ -109,6 +109,7 @@ impl DefinitionBinder<'_, '_> {
         let is_too_new = !order.is_sorted() && !self.schema.records_needs();
         refuse(&[(is_too_new, "a partition with its own order of columns, before all nodes are upgraded,")])?;
         self.resolver().need(&table, None);
+        refuse(&[(!table.properties.acl().columns.is_empty(), "attaching a table with privileges on single columns")])?;
         let place = |column: usize| table.visible().position(|(at, _)| at == column);
         let comments = table.properties.comments.iter().map(|(on, text)| (on.and_then(place), text.clone())).collect();
         let kept = Properties {
@@ -265,7 +266,8 @@ impl DefinitionBinder<'_, '_> {
             _ => self.replacing(tables, views, false).map_err(has_dependents)?,
         };
         table.origin = partition.view.id.unwrap_or_default();
-        let create = Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None };
+        let create =
+            Statement::CreateTable { table, if_not_exists: false, query: Some(query), on_commit: None, replaced: None };
         // A key that references the parent changes the parent's count.
         let recounted_parent = recounts.iter().find_map(|step| match step {
             Statement::Annotate { tables, .. } => tables.iter().find(|(old, _)| old.origin == parent.origin),

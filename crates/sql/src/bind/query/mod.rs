@@ -1,10 +1,13 @@
 //! Queries and expressions. It knows nothing of the statements that write or define.
 
 mod aggregate;
+mod aliases;
 mod arrays;
+mod asof_join;
 mod cells;
 mod changes;
 mod clauses;
+mod column_rights;
 mod column_uses;
 mod columns_of;
 mod comparison;
@@ -31,10 +34,12 @@ mod output;
 mod parameters;
 mod past;
 mod pg_catalog;
+mod pivot;
 mod policies;
 mod reads;
 mod recursion;
 mod respellings;
+mod returned;
 mod row_order;
 mod sample;
 mod scope;
@@ -42,12 +47,15 @@ mod select;
 mod series;
 mod set_functions;
 mod set_operation;
+mod sql_functions;
+mod star;
 mod steps;
 mod stored_types;
 mod types;
 mod values;
 mod views;
 mod window;
+mod with_needs;
 
 use std::{
     collections::{BTreeSet, HashMap},
@@ -69,6 +77,7 @@ use model::{Column, Expr, Result, Table, Type, dependencies::Needed, logical::Lo
 pub use naming::column_name;
 pub use output::rename_outputs;
 pub use respellings::{Respelling, Respellings, still_serves};
+pub use returned::returned_in;
 pub use scope::{Clause, Field, Scope};
 pub use steps::Returned;
 pub use stored_types::declared_type;
@@ -90,12 +99,18 @@ pub struct QueryBinder<'a> {
     pub draws: draws::State,
     /// The SELECTs that enclose what is being bound, outermost first.
     blocks: Vec<scope::Block>,
-    /// The WITH queries that are visible, outermost first.
-    ctes: Vec<(String, Rows)>,
+    /// The WITH queries that are visible, outermost first, each with its number in `with_needs` unless it is recursive.
+    ctes: Vec<(String, Rows, Option<usize>)>,
+    with_needs: with_needs::WithNeeds,
+    /// The position in `ctes` of each one that the text has named so far.
+    pub named_ctes: Vec<usize>,
+    /// Those of the function whose body is being bound.
+    pub arguments: Option<sql_functions::Arguments>,
     /// The columns and aggregates that the text has named so far, in its order and as often as it does.
     mentions: Vec<Column>,
     /// Tables with the columns that it takes SELECT to name, as for the table that a statement changes.
     unread: Vec<(Arc<Table>, Vec<Column>)>,
+    column_rights: column_rights::ColumnRights,
     /// Whether the text has named one of those.
     pub names_written_column: bool,
     pub notes: ViewNotes,
@@ -144,8 +159,12 @@ impl<'a> QueryBinder<'a> {
             draws: Default::default(),
             blocks: Vec::new(),
             ctes: Vec::new(),
+            with_needs: Default::default(),
+            named_ctes: Vec::new(),
+            arguments: None,
             mentions: Vec::new(),
             unread: Vec::new(),
+            column_rights: Default::default(),
             names_written_column: false,
             notes: ViewNotes::default(),
             is_outlining: false,
@@ -165,6 +184,10 @@ impl<'a> QueryBinder<'a> {
 
     pub fn parameter_types(&self) -> Result<Vec<Type>> {
         self.parameters.types()
+    }
+
+    pub fn parameter_types_so_far(&self) -> Vec<Option<Type>> {
+        self.parameters.types_so_far()
     }
 
     pub fn reads_catalog(&self) -> bool {
