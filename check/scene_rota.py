@@ -23,7 +23,7 @@ def set_up(stage: Stage) -> None:
 
 
 def move(source: str, target: str, doctor: int) -> str:
-    return f"WITH d AS (DELETE FROM {source} WHERE doctor = {doctor} RETURNING *) INSERT INTO {target} TABLE d"
+    return f"WITH d AS (DELETE FROM {source} WHERE doctor = {doctor} RETURNING *) INSERT INTO {target} SELECT * FROM d"
 
 
 def work(stage: Stage, doctor: int) -> None:
