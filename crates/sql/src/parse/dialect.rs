@@ -253,7 +253,8 @@ impl Dialect for Postgres {
         supports_select_wildcard_exclude,
         supports_select_wildcard_replace,
         supports_string_escape_constant,
-        supports_unicode_string_literal
+        supports_unicode_string_literal,
+        supports_window_function_null_treatment_arg
     );
 }
 
