@@ -477,3 +477,5 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3007](3007-the-held-out-warehouse.md) The held-out warehouse at 7fc25396
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
+- [3340](3340-chains-and-an-upgrade-under-load.md) Chains, and an upgrade under load
+- [3341](3341-the-last-check.md) The last check of this release
