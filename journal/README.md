@@ -482,6 +482,8 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3224](3224-why-sorts-gain-less-than-eight-times.md) Why sorts gain less than eight times, and the other checks of text keys
 - [3260](3260-a-convoy-of-statements-that-were-not-large.md) A convoy of statements that were not large
 - [3261](3261-a-short-statement-that-runs-long.md) A short statement that runs long moves to the heavy threads
+- [3340](3340-chains-and-an-upgrade-under-load.md) Chains, and an upgrade under load
+- [3341](3341-the-last-check.md) The last check of this release
 - [3200](3200-loads-grow-with-the-cluster.md) Admission of loads grows with the cluster
 - [3201](3201-what-merges-and-copies-of-files-cost.md) What merges and the copies of files cost
 - [3202](3202-an-empty-string-was-slow-to-compare.md) An empty string was slow to compare
