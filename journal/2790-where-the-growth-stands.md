@@ -1,29 +1,38 @@
 # Where the work on growth stands
 
 The aim is half of DuckDB's CPU or less on data that we have never seen, with long statements that outlive failures. This entry says what has been reached since 2668466f, and what comes next.
-Most figures are from a crowded machine and from models smaller than the target. **No target of speed has been shown at its full size.**
+**That aim is missed.** On unseen data we take 1.05 times DuckDB's CPU, where 2668466f takes 1.95, and on 400 nodes 1.0 to 1.1 times.
 
-[3040](3040-where-the-time-goes.md) has the main job at full size on 50 machines: the machines mostly wait, and we are 4.5 to 24 times above their limit.
+[3244](3244-where-the-time-goes-with-even-groups.md) has the main job at full size on 48 machines, and says what stands in the way.
 
-## Done, and missed
+## Each target, and the figure reached
 
-| Subject | Reached | Missing |
-|---|---|---|
-| Lost rows, wrong answers and leaks | [Long values](bugs/2960-a-long-value-told-of-a-hidden-row.md) tell of no hidden row, and `regclass` constants follow renames | What an earlier release's constant without a schema meant was never stored. An open transaction reads dropped tables after `REASSIGN OWNED` |
-| [Raft's log](2600-a-file-for-the-log.md) | Eight of eight loads into 400 nodes | A load failed while the machine had twelve runnable threads for each core |
-| [Loads](2900-what-a-load-pays-for.md) | A thirtieth of the files. [Queries straight after one](3020-merges-at-the-end-of-a-parallel-load.md) cost 1.11 times what they do later | With compaction, 2.6 times DuckDB's CPU, where the aim is 2. Admission leaves 58% of 50 machines idle. One COPY is parsed on one thread. The limit is about 45,000 files |
-| Changing a table | [Rewrites](2642-a-rewrite-beside-its-writers.md) commit beside writers. [A wider number and a constant default](2903-a-wider-number-and-a-constant-default.md) rewrite nothing | A plain `UPDATE` still writes whole rows, at dozens of times DuckDB's CPU ([2705](2705-what-an-update-of-a-wide-row-costs.md)) |
-| [Text keys](2880-texts-and-uuids-travel-as-numbers.md) and [tools' queries](3060-plans-for-what-tools-write.md) | 1.13 to 1.21 times DuckDB's CPU on [the held-out warehouse](3007-the-held-out-warehouse.md), where 2668466f takes 1.8 to 2.1 | 0.8, a third of the bytes, and the night, which takes 1.9 times. Eight times the speed for ranges on 16 nodes. Large answers over several endpoints |
-| [Being many](2861-what-nodes-and-pairs-spend.md), and [CPU within a node](2840-where-a-nodes-cpu-goes.md) | 1.0 to 1.1 times DuckDB's CPU on 400 nodes. [Ten further ideas](3021-what-small-nodes-gain-from-warmth.md) gave 2% | 0.6. The mix breaks at 18,000 an hour with half of the cores idle. Profile-guided optimisation |
-| [Long statements](2821-long-statements-under-faults.md) | They keep their work, and end right on 400 nodes under a death every 80 s | That took 246 s, where the aim is 200. [The changes since](3082-kept-work-on-400-nodes.md) were not timed there |
-| [The night](3080-long-work-yields.md) | Beside two rebuilds, queries wait at most 1.5 times as long, and [spill space is taken back](3081-spill-space-is-taken-back.md) | Beside all seven statements, 2.2 and 7.4 times. About 30 stalls are left, and the aim is ten |
-| Live traffic | [An overload keeps its throughput](3100-an-overload-keeps-its-throughput.md). An INSERT takes [four round trips](3101-what-a-small-commit-waits-for.md). A hundred writers reach 2,175 transactions a second | Sixteen reach 1,040. A join costs 8% less, and not a third. [The held-out workload](3007-the-held-out-warehouse.md#the-help-desk) reaches about 2,600 joins a second. Half an hour was not run, nor a death under that load |
-| [Ids](2942-ids-for-views.md) | Views and partitions have ids and kinds | A serial's sequence is still a field of its table. The old model's code stays. `pg_dump` of 2,000 partitions takes 8 to 19 times PostgreSQL's time |
-| Ways back | [Clones and past states](3120-clones-and-past-states.md), [increments](3121-incremental-backups.md) of 1.1% for 1% of the rows, and [the recovery of the catalog](3001-the-catalog-outlives-its-voters.md) | Backups still hold SQL text, and no locations or groups. Keeping a state of 100,000 segments holds up commits for a time that nobody has measured |
-| [The lake](3141-a-table-is-a-set-of-files.md) | Iceberg and Delta are read, and Iceberg is appended to | 1.11 times DuckDB's CPU, where the aim is 1. Manifests are not pruned by partition. No table of Spark, Flink or Trino was read |
-| [Subscriptions](3160-a-subscription-is-fenced-by-its-position.md) | Exactly once under faults of both sides. 20,000 changes a second within 2 s in five of eight runs | Many busy tables are written in turn |
+| Subject | Target | Reached | |
+|---|---|---|---|
+| [Loads](2900-what-a-load-pays-for.md) | Twice DuckDB's CPU | 2.6 times at cfbf0406. [Parsing and merges](3201-what-merges-and-copies-of-files-cost.md) have since saved about a tenth | missed |
+| | Queries straight after one at 1.2 times their later cost | [1.11](3020-merges-at-the-end-of-a-parallel-load.md) | met |
+| | 69 GB on a real disk, a quarter faster than 2668466f in memory | 241 s on 48 machines. The two were not compared | not shown |
+| `UPDATE` of one column | A fifth of the CPU | [Six sevenths](3368-the-held-out-warehouse-at-0-9.md), since it writes whole rows | missed |
+| [The held-out warehouse](3368-the-held-out-warehouse-at-0-9.md) | Queries at 0.8 of DuckDB's CPU | 1.05 to 1.07 | missed |
+| | None over 3 times | 2.1 | met |
+| | The night at 1.2 | 0.9 to 1.1 on one day, and 1.8 to 1.9 on another | not shown |
+| | 12 MB a query | 29 | missed |
+| [Sorts and windows](3224-why-sorts-gain-less-than-eight-times.md) | Eight times as fast on 16 nodes | 2 to 6 times | missed |
+| [400 nodes](3243-a-profile-guided-package.md) | 0.6 of DuckDB's CPU, and 0.7 of its wait | 0.99 to 1.09, and 0.86 to 0.94, at 17 GB. A profile gains 10 to 15% | missed |
+| | 40,000 queries an hour | 24,000 of the plain mix, whose answers were not checked. It was 12,000 | missed |
+| [Long statements](2821-long-statements-under-faults.md) | Twice the calm time under faults | Queries and `CREATE TABLE AS` within 1.5. `INSERT` up to 2.7 on a crowded machine | missed |
+| | 200 s on 400 nodes under deaths | 245 s, with the right answer. 2668466f never ended | missed |
+| | Analysts wait at most twice as long beside [the night](3261-a-short-statement-that-runs-long.md) | 2.3 times, in one run | missed |
+| | At most ten stalls | About 30 | missed |
+| [Live traffic](3365-half-an-hour-of-live-traffic.md) | 1,000 joins and 200 commits a second for 30 minutes, through a death | The slowest 1% wait 188 and 57 ms | met |
+| | 90% of the capacity in an overload, 1,500 transactions, 5,000 upserts, four round trips | [All](3100-an-overload-keeps-its-throughput.md) [four](3101-what-a-small-commit-waits-for.md), but on the tuned workload. The transactions take a hundred writers | met there |
+| Ways back | Increments of 3%, exact past states, and the catalog's recovery | [1.1%](3121-incremental-backups.md), [a model's rows](3120-clones-and-past-states.md), and [about a second lost](3001-the-catalog-outlives-its-voters.md). Backups still hold SQL text, and no locations or groups | met |
+| [2,000 partitions](2941-thousands-of-partitions.md) | Ten times PostgreSQL's time | All but `pg_dump`, at 8 to 19 times | missed |
+| [The lake](3146-joins-over-iceberg-against-duckdb.md) | DuckDB's CPU | 1.11 times | missed |
+| [Subscriptions](3160-a-subscription-is-fenced-by-its-position.md) | 20,000 changes a second within 2 s | In five of eight runs | missed |
+| Everyday SQL | 50 of 60 statements | 52 | met |
+| The manual | 15 pages, and a README of 9,000 bytes | 16 pages, and under 6,000 bytes | met |
 
-Everyday SQL, the console and a shorter manual are not begun.
 The branches `driving-waves`, `io-thread-naps` and `cheap-joins-small-savings` had rivals that lost, and were not kept. Later ones are patches in [rivals](rivals).
 
 ## The held-out workloads
@@ -50,13 +59,18 @@ By chance, its live workload and the tuned one are both help desks, so they are 
 | 7fc25396 | crowded | 1,446 | Failed: a decoder's text had changed, a new test took the wrong node for a standby, and [a transaction ran out of memory](bugs/3006-a-transaction-merged-its-files-too-late.md) |
 | 8f6b6e53 | quiet | | Failed: the fuzzer's timeout again, on [too few cores](bugs/3004-the-fuzzer-gave-way-to-the-other-tests.md) |
 | f6801261 | quiet | | Failed: [truncations grew the nodes](bugs/3009-truncations-grew-the-nodes.md) |
+| cfbf0406 | quiet | 1,195, 1,392 | Passed twice |
+| d9d4178a | crowded | 2,249 | Failed: three tests expected refusals of what now works, an export left out a node that the crowd had made slow, and [a test outlasted its fault](bugs/3369-a-test-outlasted-its-fault.md) |
+| 3e83d9a1 | crowded | | Failed: a backup of an infinite date, and a new test that took a `REVOKE` to reach another node at once |
+
+The fuzzer's grammar has gained the new functions, so its fixed seeds make other queries than before, and no more of them.
 
 Three tests still judge elapsed time, and several count attempts on the real clock. Two tests of memory each failed once on the crowded machine, outside CI, and nobody has found out why:
 `changes_of_rights_behind_an_open_snapshot_take_no_memory` grew by 6.3 MiB where 5 are allowed, and `a_crowd_of_plans_with_hundreds_of_operators_stops_at_the_ceiling` reached 121 MiB where 116 are.
 
 ## The independent tests
 
-The recorded check of 7fc25396 made 40,279 requests under 21 faults on a crowded machine, with no wrong answer or lost row. **It failed on times:** 53 statements took over 30 s, and a drain did not end within 270 s. Neither is explained.
+The recorded check of 7fc25396 made 40,279 requests under 21 faults on a crowded machine, with no wrong answer or lost row. **It failed on times:** 53 statements took over 30 s, and a drain did not end within 270 s. Both came from [a convoy](3260-a-convoy-of-statements-that-were-not-large.md). [3341](3341-the-last-check.md) has the later checks.
 These were new, and are mended:
 
 | | |
@@ -70,11 +84,12 @@ These were new, and are mended:
 
 - Compiling is the bottleneck of eight checkouts on 32 cores. A build took up to 24 minutes, so changes were built together, and few have a figure of their own.
 - A run of CI beside those builds takes twice as long, takes half of their cores, and fails for that alone.
+- Unoptimised builds of our own crates take a fifth of the time, and serve for all work on SQL. We found that late.
 - The run at full size came after all the work on CPU, and showed that the machines wait. It should have come first.
 
 ## Next
 
-1. Let admission grow with the cluster, spread replica groups evenly over machines, and balance them between coordinators ([3040](3040-where-the-time-goes.md)). Then run the long statement there again.
-2. Measure what keeping a past state costs at 100,000 segments.
-3. Price a wide `MERGE` as heavy, and store only the changed columns of an `UPDATE`.
+1. Let work move from a full machine to the replicas on idle ones, and let a death cost only its own node's part of a wave ([3244](3244-where-the-time-goes-with-even-groups.md)).
+2. Store only the changed columns of an `UPDATE`.
+3. Measure what keeping a past state costs at 100,000 segments. At 3,072 it is under 0.2 s.
 4. Save this release under `compatibility/releases` before the next change of a format.

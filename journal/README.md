@@ -492,3 +492,19 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3242](3242-fewer-looks-at-the-clock-and-the-memory.md) Fewer looks at the clock and the memory
 - [3243](3243-a-profile-guided-package.md) A profile-guided package
 - [3244](3244-where-the-time-goes-with-even-groups.md) Where the time goes, with even groups
+- [3280](3280-words-that-are-also-names.md) QUALIFY, PIVOT, EXCLUDE and ASOF must stay ordinary names
+- [3281](3281-asof-join-as-a-join-on-intervals.md) ASOF JOIN is a join on intervals
+- [3282](3282-a-function-is-a-view-with-a-signature.md) A function in SQL is a view with a signature
+- [3283](3283-writes-inside-with.md) Writes inside WITH, CREATE OR REPLACE TABLE and temporary views
+- [3300](3300-sketches-that-ignore-order.md) Approximate aggregates whose answers do not depend on the order of the rows
+- [3301](3301-windows-that-leave-rows-out.md) EXCLUDE, IGNORE NULLS and DISTINCT in windows
+- [3302](3302-infinite-times.md) How `infinity` is stored
+- [3303](3303-lookaround-without-backtracking.md) Lookaround without backtracking
+- [3320](3320-a-manual-of-sixteen-pages.md) A manual of sixteen pages
+- [3321](3321-figures-of-earlier-releases.md) Figures of earlier releases
+- [3322](3322-the-slowest-step-in-the-console.md) The slowest step, and a reader's own queries
+- [3360](3360-serializable-by-validation.md) SERIALIZABLE and FOR UPDATE by validation
+- [3361](3361-privileges-on-columns.md) Privileges on columns
+- [3362](3362-the-audit-record.md) The record of logins, grants and definitions
+- [3365](3365-half-an-hour-of-live-traffic.md) Half an hour of live traffic
+- [3368](3368-the-held-out-warehouse-at-0-9.md) The held-out warehouse at 0.9

@@ -681,3 +681,10 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3264](3264-an-unread-with-query-took-privileges.md) A WITH query that nothing read took privileges
 - [3265](3265-a-limit-did-not-end-some-recursions.md) A LIMIT did not end a recursion under UNION ALL, or beside a volatile subquery
 - [3203](3203-a-copy-named-a-later-line.md) A COPY named a later line than its first bad one
+- [3284](3284-a-function-was-too-much-like-a-view.md) A function was too much like a view
+- [3304](3304-a-backup-refused-infinite-times.md) A backup refused a table with an infinite time
+- [3363](3363-an-open-transaction-kept-dropped-tables.md) An open transaction kept its role's dropped tables
+- [3364](3364-a-flight-text-appended-before-its-error.md) A text over Flight appended before its error
+- [3366](3366-a-probe-broke-the-copy-of-a-go-client.md) A probe broke the COPY of a Go client
+- [3367](3367-a-lone-statement-got-two-policies.md) A lone statement got the rows of two policies at once
+- [3369](3369-a-test-outlasted-its-fault.md) A test outlasted its fault

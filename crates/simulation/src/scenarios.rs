@@ -33,7 +33,10 @@ pub struct Scene {
 impl Scene {
     /// Node 1 leads the catalog, and every shard has rows.
     pub fn new(seed: u64, root: &Path, machines: usize) -> Self {
-        let mut cluster = Cluster::found(seed, root, machines);
+        Self::on(Cluster::found(seed, root, machines))
+    }
+
+    fn on(mut cluster: Cluster) -> Self {
         let history = History::start(&mut cluster);
         let mut scene = Self { cluster, history };
         (0..12).for_each(|_| scene.succeeds(History::write, 1));
@@ -255,7 +258,8 @@ fn a_copy_and_an_analyze_name_a_shard_without_a_reachable_replica_as_soon() {
 #[test]
 fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_replica_as_soon() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
-        let mut cluster = Scene::new(seed, root, 9).cluster;
+        // A shard without files would be made anew on other nodes, and a COPY that began after that would rightly succeed.
+        let mut cluster = Scene::on(Cluster::found_without_repair(seed, root, 9)).cluster;
         let lost = holders_of_a_shard(&mut cluster);
         match seed % 2 {
             0 => lost.iter().for_each(|&machine| cluster.kill(machine)),

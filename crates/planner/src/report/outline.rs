@@ -18,7 +18,7 @@ const MAX_OPERATORS: usize = 300;
 /// Saying what changed looks at a held result once for each way that leads to it, and those multiply.
 const MAX_CHECKPOINTS: usize = 16;
 
-/// What was expected of a stage and, once it is `done`, what it found. docs/sql.md describes the fields.
+/// What was expected of a stage and, once it is `done`, what it found. docs/monitoring.md describes the fields.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Outline {
     done: bool,

@@ -113,6 +113,11 @@ impl Cluster {
         Self::found_under(seed, root, machines, Policy { history: Duration::ZERO, ..POLICY }, usize::MAX)
     }
 
+    /// The same as `found`, but a node that is down keeps its replicas for an hour.
+    pub fn found_without_repair(seed: u64, root: &Path, machines: usize) -> Self {
+        Self::found_under(seed, root, machines, Policy { lost_after: Duration::from_secs(3600), ..POLICY }, usize::MAX)
+    }
+
     /// The same as `found`, but commits of up to this many bytes write no file.
     pub fn found_inlining(seed: u64, root: &Path, machines: usize, inline_bytes: usize) -> Self {
         Self::found_with(seed, root, machines, inline_bytes, usize::MAX)
