@@ -51,10 +51,10 @@ async fn a_grant_on_one_column_opens_no_other() {
         );
     }
 
-    // An open transaction goes by its own node's newest catalog, which only on the admin's node is sure to have the REVOKE.
-    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     ann.run("BEGIN; SELECT \"the id\" FROM hr.pay").await;
     assert_eq!(admin.state("DROP ROLE analysts").await, "2BP01");
     admin.run("REVOKE SELECT (\"the id\") ON hr.pay FROM analysts").await;
+    // After a login, her node has heard of all earlier changes.
+    log_in(&cluster, 2, "ann", "pw").await.unwrap();
     assert_eq!(ann.state("SELECT \"the id\" FROM hr.pay").await, "42501");
 }

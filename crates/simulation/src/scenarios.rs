@@ -287,6 +287,33 @@ fn statements_in_the_queue_hear_of_a_shard_without_a_reachable_replica_as_soon()
     });
 }
 
+/// The holders are given up while the queue empties, so the last statements may find the shard on other nodes.
+#[test]
+fn statements_in_the_queue_lose_no_row_while_all_holders_of_a_shard_are_given_up() {
+    Runner::new(2..3).expect_no_failure(|seed, root| {
+        let mut cluster = Scene::new(seed, root, 9).cluster;
+        let lost = holders_of_a_shard(&mut cluster);
+        let (clients, mut replies) = (cluster.machines_but(&lost), Vec::new());
+        let Value::Int(mut rows) = cluster.execute(1, "SELECT count(*) FROM a").unwrap()[0][0] else { panic!() };
+        lost.iter().for_each(|&machine| cluster.kill(machine));
+        let copy = "SELECT i::bigint, i::bigint AS k FROM generate_series(1, 1000) i; COPY a FROM STDIN";
+        for turn in 0..100 {
+            let text = [copy, "ANALYZE a"].into_iter().nth(turn % 7).unwrap_or("SELECT sum(w) FROM a");
+            replies.push((text, cluster.submit(clients[turn % clients.len()], text)));
+            cluster.run_for(Duration::from_millis(100));
+        }
+        for (text, reply) in replies {
+            match cluster.await_reply(&reply) {
+                Ok(_) => rows += if text == copy { 1000 } else { 0 },
+                Err(error) => assert!(error.message.contains("no reachable replica"), "{error:?}"),
+            }
+        }
+        lost.iter().for_each(|&machine| cluster.start(machine));
+        cluster.run_for(Duration::from_secs(10));
+        assert_eq!(cluster.execute(clients[0], "SELECT count(*) FROM a").unwrap(), [[Value::Int(rows)]]);
+    });
+}
+
 #[test]
 fn the_whole_cluster_restarts_with_one_disk_empty_or_old() {
     Runner::new(0..12).expect_no_failure(|seed, root| {
