@@ -14,13 +14,22 @@ Somebody who wrote none of the code ran it, on about three cores of a machine wh
 | cfbf0406 | The brief's scene on 20 nodes, with kills, pauses, an empty disk and a drain | Held |
 | cfbf0406 | The same on 36 nodes, twice | **Failed** both times, with no wrong row. While shards were split, a checkpoint in memory took 11 s, links timed out, and the catalog could not be reached. That looks like the known lack of cores. 400 nodes were not tried |
 
+Somebody else repeated these on 3e83d9a1, beside a run of CI. After it, only the backup of infinite dates was mended.
+
+| Run | Result |
+|---|---|
+| The five older scenes for 200 s | No wrong or lost row. **Failed:** one sorted export got 53100 beside the crowd's spills, which is a known issue |
+| The five new scenes for 200 s | Held |
+| `upgrade.py` from cfbf0406 | Held |
+| `upgrade.py` from 2668466f | Nothing was lost. **Failed** on one empty answer beside a change of policy, which 2668466f gave before any node was upgraded |
+
 ## What it found
 
 - **A statement that raced with the replacement of a row policy got only the rows that both policies allow.** The scene `rights` showed it during an upgrade, and the first guess was a mix of builds. But it also came before the first step and after the last. With no fault at all, 142 of 5,864 counts were wrong. It is mended.
 - **`approx_count_distinct` in a correlated subquery gave NULL for no rows**, where DuckDB gives 0. It is mended.
 - **Over Flight, a text that appended to Iceberg and then failed kept its rows.** The SQL port refused the same text. It is mended.
 - A `GROUP BY` with `min` of long texts still got 53200 on nodes of 64 MiB, in 2 of about 200 queries. The node came near its budget, so the statement was canceled. The cause is not known.
-- `SERIALIZABLE` does not validate what a transaction has learned from a 23505 that it rolled back, from a view's definition, or from the views in `shardline`.
+- `SERIALIZABLE` does not validate what a transaction has learned from a view's definition, or from the views in `shardline`. It also missed a 23505 that was rolled back, which is mended.
 
 ## The cases of earlier bugs
 
