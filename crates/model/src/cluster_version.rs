@@ -26,8 +26,9 @@ impl ClusterVersion {
     pub const V7: Self = Self(7);
     pub const V8: Self = Self(8);
     pub const V9: Self = Self(9);
+    pub const V10: Self = Self(10);
     /// The last that this build has.
-    pub const NEWEST: Self = Self::V9;
+    pub const NEWEST: Self = Self::V10;
 
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
