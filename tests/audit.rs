@@ -33,5 +33,79 @@ async fn logins_grants_and_definitions_are_recorded_for_admins_and_outlive_a_res
     cluster.kill([1, 2]).await;
     cluster.launcher("up").await;
     let admin = cluster.connect(2).await;
-    eventually("both nodes answer", async || admin.rows(events).await == expected).await;
+    eventually("both nodes answer", async || admin.simple_query(events).await.is_ok()).await;
+    assert_eq!(admin.rows(events).await, expected);
+}
+
+const RIGHTS: &str = "SELECT query FROM shardline.audit WHERE kind = 'rights' ORDER BY happened_at";
+
+#[tokio::test]
+async fn a_change_of_rights_is_recorded_with_all_but_its_password() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    let changes = [
+        ("CREATE ROLE a PASSWORD 'sesame' CREATEROLE", "CREATE USER a PASSWORD *** NOLOGIN CREATEROLE"),
+        (
+            "CREATE USER \"B c\" IN ROLE a PASSWORD 'sesame' BYPASSRLS",
+            "CREATE USER \"B c\" PASSWORD *** BYPASSRLS IN ROLE a",
+        ),
+        ("CREATE USER d PASSWORD 'sesame' ROLE a ADMIN \"B c\"", "CREATE USER d PASSWORD *** ROLE a ADMIN \"B c\""),
+        (
+            "ALTER USER a NOINHERIT LOGIN PASSWORD 'sesame' SUPERUSER",
+            "ALTER USER a PASSWORD *** SUPERUSER LOGIN NOINHERIT",
+        ),
+    ];
+    for (sql, _) in changes {
+        admin.run(sql).await;
+    }
+    assert_eq!(admin.rows(RIGHTS).await, changes.map(|it| it.1));
+    let padded = format!("GRANT /* {} */ a TO CURRENT_USER", "é".repeat(20_000));
+    admin.run(&padded).await;
+    assert_eq!(admin.rows(RIGHTS).await[changes.len()..].concat(), padded);
+}
+
+#[tokio::test]
+async fn a_statement_that_is_refused_while_it_is_prepared_is_recorded() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE USER ann PASSWORD 'pw'; CREATE SCHEMA hr; CREATE TABLE hr.pay (k int)").await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    let attempts = ["GRANT SELECT ON hr.pay TO ann", "DROP TABLE hr.pay"];
+    for sql in attempts.into_iter().chain(["TABLE hr.pay"]) {
+        ann.prepare(sql).await.unwrap_err();
+    }
+    let refused = "SELECT query FROM shardline.audit WHERE error LIKE '%permission denied%' ORDER BY happened_at";
+    assert_eq!(admin.rows(refused).await, attempts);
+}
+
+#[tokio::test]
+async fn a_reading_that_lacks_a_node_fails_and_a_kill_loses_no_change_of_rights() {
+    let cluster = Cluster::start(3).await;
+    let admin = cluster.connect(1).await;
+    cluster.connect(3).await.run("CREATE ROLE late").await;
+    cluster.kill([3]).await;
+    eventually("the others have a leader", async || admin.simple_query("SELECT 1").await.is_ok()).await;
+    assert_eq!(admin.state(RIGHTS).await, "58000");
+    assert_eq!(admin.row("SELECT count(*) FROM shardline.audit WHERE node <> 'n3' AND kind = 'rights'").await, "0");
+    cluster.launcher("up").await;
+    eventually("it answers", async || admin.simple_query(RIGHTS).await.is_ok()).await;
+    assert_eq!(admin.rows(RIGHTS).await, ["CREATE ROLE late"]);
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn rights_change_only_once_the_record_is_synced() {
+    let mut cluster = Cluster::unstarted();
+    cluster.preload(include_str!("preload/failing_fsync.rs"));
+    cluster.launcher("up --port 0 --nodes 1 --memory 256MiB --threads 2").await;
+    let (admin, history) = (cluster.connect(1).await, cluster.node(1).data.join("history"));
+    std::fs::create_dir_all(&history).unwrap();
+    std::fs::write(history.join("fsync-fails"), "").unwrap();
+    assert_eq!(admin.state("CREATE ROLE unrecorded").await, "58030");
+    admin.run("CREATE TABLE t (k int); DROP TABLE t").await;
+    assert_eq!(admin.row("SELECT count(*) FROM shardline.audit WHERE kind = 'definition'").await, "2");
+    std::fs::remove_file(history.join("fsync-fails")).unwrap();
+    admin.run("CREATE ROLE recorded").await;
+    assert_eq!(admin.rows("SELECT rolname FROM pg_roles WHERE rolname LIKE '%recorded'").await, ["recorded"]);
+    assert_eq!(admin.rows(RIGHTS).await, ["CREATE ROLE unrecorded", "CREATE ROLE recorded"]);
 }

@@ -87,6 +87,17 @@ async fn whoever_has_the_secret_makes_the_first_admin_and_replaces_a_lost_passwo
 }
 
 #[tokio::test]
+async fn an_admin_with_a_name_from_before_the_limit_can_be_dropped() {
+    let (cluster, name) = (Cluster::start(1).await, "é".repeat(40));
+    let secret = std::fs::read(cluster.dir().join("secret")).unwrap();
+    let secret = server::Secret::new(secret.trim_ascii(), false).unwrap();
+    server::appoint_admin(cluster.node(1).listen.parse().unwrap(), Some(secret.into()), &name, "pw").await.unwrap();
+    let admin = cluster.connect(1).await;
+    admin.run(&format!("ALTER USER {name} NOSUPERUSER; DROP USER {name}")).await;
+    assert_eq!(admin.row("SELECT count(*) FROM shardline.users").await, "1");
+}
+
+#[tokio::test]
 async fn a_node_without_a_secret_stays_on_loopback_and_trusts_clients_until_it_has_users() {
     let cluster = Cluster::start(1).await;
     cluster.launcher("down").await;

@@ -3,12 +3,14 @@
 mod backups;
 mod columns;
 mod functions;
+mod hidden_rows;
 mod open_transactions;
 mod other_names;
 mod policies;
 mod policy_writes;
 pub mod random;
 mod random_transactions;
+mod twins;
 
 use random::{GRANTS, sorted};
 

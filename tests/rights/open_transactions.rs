@@ -1,7 +1,10 @@
-//! What an open transaction may do after others have changed rights. With one node, it has heard of each commit at once.
+//! What an open transaction may do after others have changed rights.
 
 use super::with_roles;
-use crate::harness::{Client, Cluster};
+use crate::{
+    harness::{Client, Cluster},
+    users::log_in,
+};
 
 const BEGIN: &str = "BEGIN; SELECT 1; SAVEPOINT s";
 const NARROWER: &str = "CREATE OR REPLACE VIEW v AS SELECT 1 FROM t LIMIT 0; GRANT SELECT ON v TO ann";
@@ -228,4 +231,59 @@ async fn a_lone_statement_gets_the_rows_of_one_policy_while_that_is_replaced() {
         }
     };
     tokio::join!(replace, read);
+}
+
+#[tokio::test]
+async fn a_revoke_holds_on_every_node_once_it_is_acknowledged() {
+    let cluster = Cluster::start(6).await;
+    let (admin, _) = with_roles(&cluster).await;
+    admin.run("CREATE TABLE t AS SELECT 1 AS a DISTRIBUTED REPLICATED").await;
+    let far = admin.row("SELECT max(node) FROM shardline.nodes WHERE NOT is_voter").await;
+    let ann = log_in(&cluster, far[1..].parse().unwrap(), "ann", "pw").await.unwrap();
+    for round in 0..100 {
+        admin.run("GRANT SELECT, INSERT ON t TO ann").await;
+        let (first, then) = [("TABLE t", "TABLE t"), ("INSERT INTO t VALUES (2)", "COMMIT")][round % 2];
+        ann.run(&format!("BEGIN; {first}")).await;
+        admin.run("REVOKE ALL ON t FROM ann").await;
+        assert_eq!(ann.state(then).await, "42501");
+        ann.run("ROLLBACK").await;
+    }
+    assert_eq!(admin.rows("TABLE t").await, ["1"]);
+}
+
+#[tokio::test]
+async fn the_privileges_of_a_write_must_last_until_its_commit() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    let insert = "INSERT INTO hr.pay VALUES (3, 3)";
+    for (grant, sql, revoke) in [
+        ("INSERT (id) ON hr.pay TO ann", "INSERT INTO hr.pay VALUES (3)", "INSERT (id) ON hr.pay FROM ann"),
+        ("DELETE ON hr.pay TO analysts", "DELETE FROM hr.pay", "DELETE ON hr.pay FROM analysts"),
+        ("CREATE ON SCHEMA hr TO ann", "CREATE TABLE hr.t (a int)", "CREATE ON SCHEMA hr FROM ann"),
+        ("bob TO ann", insert, "bob FROM ann"),
+        ("bob TO ann", &format!("SET LOCAL ROLE bob; {insert}"), "bob FROM ann"),
+    ] {
+        admin.run(&format!("GRANT {grant}")).await;
+        ann.run(&format!("BEGIN; {sql}")).await;
+        admin.run(&format!("REVOKE {revoke}")).await;
+        assert_eq!(ann.state("COMMIT").await, "42501", "{sql}");
+    }
+    // Neither another's REVOKE of something else counts, nor one of its own.
+    admin.run("GRANT INSERT, DELETE ON hr.pay TO ann; GRANT bob TO ann WITH ADMIN OPTION").await;
+    ann.run(&format!("BEGIN; {insert}; CREATE TABLE hr.t (a int); REVOKE bob FROM ann")).await;
+    admin.run("REVOKE DELETE ON hr.pay FROM ann").await;
+    ann.run("COMMIT").await;
+    assert_eq!(admin.row("SELECT count(*) FROM hr.pay").await, "3");
+}
+
+#[tokio::test]
+async fn nothing_temporary_keeps_a_role_from_being_dropped() {
+    let cluster = Cluster::start(2).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE ROLE other").await;
+    ann.run("CREATE TEMP VIEW v AS SELECT 1; CREATE TEMP TABLE t (a int); GRANT SELECT ON v, t TO other").await;
+    admin.run("DROP ROLE other").await;
+    ann.run("COMMENT ON VIEW v IS 'still of use'; TABLE v").await;
+    admin.run("DROP USER ann").await;
+    assert!(ann.simple_query("TABLE hr.total").await.is_err());
 }

@@ -184,6 +184,39 @@ async fn no_handover_shows_the_readers_of_a_view_more_rows() {
 }
 
 #[tokio::test]
+async fn no_handover_gives_a_materialized_view_other_rows() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    let setup = "CREATE ROLE old; CREATE ROLE peer; CREATE ROLE exempt BYPASSRLS; CREATE ROLE reader;
+        CREATE TABLE open AS SELECT unnest(ARRAY['old', 'peer']) AS person;
+        CREATE TABLE own AS TABLE open; ALTER TABLE own ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON own USING (person = user);
+        CREATE TABLE few AS TABLE open; ALTER TABLE few ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON few USING (person = 'old');
+        CREATE FUNCTION of_few() RETURNS SETOF few LANGUAGE sql AS 'TABLE few';
+        CREATE FUNCTION me() RETURNS name LANGUAGE sql AS 'SELECT current_role';
+        CREATE VIEW calling AS SELECT * FROM of_few(); CREATE VIEW asking AS SELECT * FROM open WHERE person = current_user;
+        GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC; GRANT CREATE ON SCHEMA public TO PUBLIC";
+    admin.run(setup).await;
+    let (to_peer, to_exempt) = ("REASSIGN OWNED BY old TO peer", "ALTER MATERIALIZED VIEW m OWNER TO exempt");
+    for (source, refused) in [
+        ("own", to_peer),
+        ("asking", to_peer),
+        ("open WHERE person = me()", to_peer),
+        ("open WHERE pg_has_role(person, 'USAGE')", to_peer),
+        ("of_few()", to_exempt),
+        ("calling", to_exempt),
+        ("calling", "ALTER TABLE few OWNER TO old"),
+    ] {
+        let make = format!("SET ROLE old; CREATE MATERIALIZED VIEW m AS SELECT * FROM {source}; RESET ROLE");
+        admin.run(&format!("{make}; GRANT SELECT ON m TO reader")).await;
+        assert_eq!(admin.state(refused).await, "2BP01", "{source}");
+        if refused != to_peer {
+            admin.run(&format!("BEGIN; {to_peer}; ROLLBACK")).await;
+        }
+        admin.run(&format!("BEGIN; REVOKE ALL ON m FROM reader; {refused}; ROLLBACK; DROP MATERIALIZED VIEW m")).await;
+    }
+}
+
+#[tokio::test]
 async fn a_laxer_parent_does_not_open_an_attached_table() {
     let cluster = Cluster::start(1).await;
     let (admin, ann) = with_notes(&cluster).await;

@@ -122,7 +122,7 @@ fn live_or_dropped(snapshot: &Snapshot, origin: TableId) -> Option<Arc<Table>> {
     snapshot.table_by_origin(origin).or_else(|| snapshot.dropped_definition(origin))
 }
 
-fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
+pub(crate) fn check_one(need: &Need, Terms { role, acl }: &Terms, actor: &Actor) -> Result<()> {
     let owner_of_view = role.map(|id| actor.other(id));
     let (actor, kind, name) = (owner_of_view.as_ref().unwrap_or(actor), need.object.kind_name(), &need.name);
     let acl = &match need.extent {

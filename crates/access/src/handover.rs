@@ -1,5 +1,7 @@
 //! A view reads as its owner. So a new owner, of the view or of its table, can show the view's readers rows that were hidden
 //! from them. PostgreSQL lets that happen in silence. Here it takes a GRANT after the handover.
+//!
+//! In the refresh of a materialized view, the owner also takes the reader's place: it is `current_user`, and it calls the functions.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -44,7 +46,11 @@ pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, act
             Handover::All => is_shared(&after, &view) || anybody_reads_all(actor),
             Handover::Implied => true,
         };
-        for source in &view.sources {
+        let Reach { sources, asking_for_role } = Reach::of(before, &view, &actor.other(old.owner));
+        if let Some(asking) = asking_for_role.filter(|_| old.owner != new.owner && has_readers()) {
+            return Err(would_open(&view, format!("{asking} depends on the role that refreshes it.")));
+        }
+        for source in &sources {
             let Some((table, then)) = sight(before, source, &actor.other(old.owner)) else { continue };
             let Some((_, now)) = sight(&after, source, &actor.other(new.owner)) else { continue };
             // Whoever hands objects over one by one leaves a view without its table's privileges for a moment.
@@ -52,16 +58,59 @@ pub fn check(handover: Handover, changes: &[Change], before: &Arc<Snapshot>, act
             let opens = now.exceeds(&then) && (then.may_select || handover != Handover::Named);
             let is_cut_off = then.may_select && !now.may_select && (then.is_closed || then.policies.is_some());
             if (opens || is_cut_off) && has_readers() {
-                let message =
-                    format!("after this change of owners, view {} could show rows that it hides now", view.name);
-                return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .with_detail(format!("It reads {} under row policies.", table.full_name()))
-                    .with_hint("Revoke SELECT on the view and on those that read it, name the new owner with OWNER TO, and grant it again to those who may see these rows."));
+                return Err(would_open(&view, format!("It reads {} under row policies.", table.full_name())));
             }
             read.extend((old.owner != new.owner && handover == Handover::Implied).then_some((table.origin, table)));
         }
     }
     Ok(read.into_values().map(Change::Expect).collect())
+}
+
+fn would_open(view: &View, detail: String) -> Error {
+    let message = format!("after this change of owners, view {} could show rows that it hides now", view.name);
+    Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_detail(detail)
+        .with_hint("Revoke SELECT on the view and on those that read it, name the new owner with OWNER TO, and grant it again to those who may see these rows.")
+}
+
+/// All that goes by a view's owner.
+struct Reach {
+    /// What is read with the owner's rights.
+    sources: Vec<ViewSource>,
+    /// A text in which the owner is `current_user`, and which asks for that.
+    asking_for_role: Option<String>,
+}
+
+impl Reach {
+    fn of(snapshot: &Snapshot, view: &Arc<View>, owner: &Actor) -> Self {
+        if view.is_plain() {
+            return Self { sources: view.sources.clone(), asking_for_role: None };
+        }
+        let mut reach = Self { sources: Vec::new(), asking_for_role: None };
+        let (mut unvisited, mut seen) = (vec![view.clone()], BTreeSet::new());
+        while let Some(text) = unvisited.pop() {
+            interrupt::poll();
+            if sql::asks_for_role(&text.sql) {
+                reach.asking_for_role = Some(format!("The query of {}", text.name));
+            }
+            let reads_as_owner = text.name == view.name || text.is_function();
+            let reader = if reads_as_owner { owner } else { &owner.other(text.properties.acl().owner) };
+            for source in &text.sources {
+                reach.sources.extend(reads_as_owner.then(|| source.clone()));
+                let table = origin_of(snapshot, source).and_then(|origin| snapshot.table_by_origin(origin));
+                let Some(table) = table else {
+                    unvisited.extend(snapshot.view_read_by(source).filter(|it| seen.insert(it.name.clone())));
+                    continue;
+                };
+                let governing = table.policies().filter(|(_, it)| it.governs(reader, Privileges::SELECT));
+                let mut conditions = governing.flat_map(|(_, it)| &it.using);
+                if table.restricts(reader) && conditions.any(|it| sql::asks_for_role(&it.condition.sql)) {
+                    reach.asking_for_role = Some(format!("A row policy of {}", table.full_name()));
+                }
+            }
+        }
+        reach
+    }
 }
 
 fn affected_views<'a>(changes: &'a [Change], snapshot: &'a Snapshot) -> impl Iterator<Item = Arc<View>> + 'a {
@@ -81,7 +130,9 @@ fn affected_views<'a>(changes: &'a [Change], snapshot: &'a Snapshot) -> impl Ite
     }
     let all = (!policed.is_empty()).then(|| snapshot.views()).into_iter().flatten().inspect(|_| interrupt::poll());
     let is_policed = |source: &ViewSource| origin_of(snapshot, source).is_some_and(|it| policed.contains(&it));
-    names.extend(all.filter(|view| view.sources.iter().any(is_policed)).map(|view| view.name.clone()));
+    // A materialized one may reach the table through functions.
+    let is_affected = |view: &Arc<View>| !view.is_plain() || view.sources.iter().any(is_policed);
+    names.extend(all.filter(is_affected).map(|view| view.name.clone()));
     names.into_iter().inspect(|_| interrupt::poll()).filter_map(|name| snapshot.view(&name))
 }
 

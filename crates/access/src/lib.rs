@@ -11,9 +11,11 @@ mod handover;
 pub mod locations;
 mod login;
 mod password;
+mod relied;
 mod throttle;
 pub mod users;
 
 pub use check::{check, newer, reads_hidden_rows, under_latest_rights};
 pub use login::{Authenticator, Challenge, Login};
 pub use password::{new_verifier, verifier_text};
+pub use relied::Relied;

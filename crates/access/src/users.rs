@@ -228,7 +228,7 @@ impl Edit<'_> {
                 format!("role \"{name}\" cannot be dropped because a policy on table {} names it", table.full_name());
             return Err(Error::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message));
         }
-        self.change(Change::User(UserChange::Drop { name, id: role.id }))
+        self.change(Change::User(UserChange::Drop { name: role.name.clone(), id: role.id }))
     }
 
     /// The objects whose owner or grants name the role.

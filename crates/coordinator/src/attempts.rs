@@ -107,6 +107,11 @@ impl Run {
                 }
                 // If a node is at fault, this attempt's time counts when the next one fails too.
                 Err(Setback::Failed(error)) if self.gives_up_derived(&error) => continue,
+                // If the row is one that the reader may see, it fails again above the barrier.
+                Err(Setback::Failed(error)) if self.may_be_of_hidden_row(&error, &work) => {
+                    self.has_tried_a_group = had_tried_a_group;
+                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyFilters);
+                }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, retries.idle()).await?;
                     if self.use_later_replicas(&latest, &[retries.failover.avoided(), &[culprit]].concat()) {
@@ -119,6 +124,16 @@ impl Run {
             }
             retries.attempt.restart();
         }
+    }
+
+    /// Whether the attempt was planned without the query's barriers, and anything but a node, a constraint, a rival or a stop
+    /// has ended it. What an expression can raise is not listed, so that no new function can be forgotten.
+    fn may_be_of_hidden_row(&self, error: &Error, work: &Work) -> bool {
+        matches!(work, Work::Query(query, _) if query.has_barrier())
+            && !self.scope.settings.without.has(Technique::EarlyFilters)
+            && error.culprit.is_none()
+            && !matches!(&error.state.as_str()[..2], "23" | "40" | "57" | "58")
+            && memory::check().is_ok()
     }
 
     /// Gives the shards whose replicas are all gone or `out` those that were made since the snapshot. Says whether there are any.

@@ -62,6 +62,11 @@ impl Coordinator {
         })
     }
 
+    /// Makes `Catalog::latest` have every commit that was acknowledged before the call, which may also bring a ticket.
+    pub async fn catch_up(&self, user: &str) -> Result<Option<catalog::Ticket>> {
+        Ok(Box::pin(self.unless_unfit(self.catalog.pin_with_ticket(user))).await?.1)
+    }
+
     /// Gives `work` up if this node has stopped in a way that no statement can avoid: in its CPU, its link, or its disk,
     /// which takes large answers and a load's rows. It is only for work that has no effect when it is dropped.
     pub(crate) async fn unless_unfit<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {

@@ -23,6 +23,15 @@ pub struct Query {
     pub names: Names,
 }
 
+impl Query {
+    pub fn has_barrier(&self) -> bool {
+        fn has(node: &Logical) -> bool {
+            node.is_barrier() || node.inputs().into_iter().any(has)
+        }
+        self.shared.iter().chain([&self.root]).any(has)
+    }
+}
+
 /// Two of `Query::shared` that are computed in rounds, until a round gives no row. Those between them belong to a round.
 ///
 /// Both have columns of the same types. The last is a bigint, which the planner sets to the number of the round.
@@ -322,6 +331,16 @@ impl Clone for Logical {
 }
 
 impl Logical {
+    /// The same rows, marked as all that a view or a row policy shows. No error may come of computing what is above it for
+    /// any other row. It is a limit that leaves out nothing, so whatever does not know of barriers moves nothing across it.
+    pub fn behind_barrier(self) -> Self {
+        Self::Limit { input: Box::new(self), order: Vec::new(), offset: 0, count: None }
+    }
+
+    pub fn is_barrier(&self) -> bool {
+        matches!(self, Self::Limit { order, offset: 0, count: None, .. } if order.is_empty())
+    }
+
     /// The columns that it delivers.
     pub fn columns(&self) -> Vec<Column> {
         fn with(mut columns: Vec<Column>, more: impl IntoIterator<Item = Column>) -> Vec<Column> {

@@ -125,10 +125,12 @@ impl Roles {
         self.0.binary_search_by_key(&id, |role| role.id).ok().map(|at| &self.0[at])
     }
 
-    /// A user may be older than the built-in role of that name, and then hides it.
+    /// A user may be older than the built-in role of that name, and then hides it. One may also be older than the limit on
+    /// names, and then goes by as much of its name as SQL keeps.
     pub fn named(&self, name: &str) -> Result<&Arc<Role>> {
         let unknown = || Error::new(SqlState::UNDEFINED_OBJECT, format!("role \"{name}\" does not exist"));
-        self.0.iter().rfind(|role| role.name == name).ok_or_else(unknown)
+        let cut = || self.0.iter().find(|role| &role.name[..role.name.floor_char_boundary(MAX_NAME_BYTES)] == name);
+        self.0.iter().rfind(|role| role.name == name).or_else(cut).ok_or_else(unknown)
     }
 
     /// The role, and those whose privileges it has without SET ROLE. The nearest come first.
@@ -235,6 +237,9 @@ impl Actor {
         self.role.right.check_covers(needed, &self.role.name)
     }
 }
+
+/// SQL cuts any name here.
+pub const MAX_NAME_BYTES: usize = 63;
 
 pub fn denied(message: impl Into<String>) -> Error {
     Error::new(SqlState::INSUFFICIENT_PRIVILEGE, message)

@@ -43,6 +43,17 @@ impl Request {
         parsed: &Parsed,
         declared: &[Option<Type>],
     ) -> Result<Description> {
+        // A statement that is refused here is never executed.
+        let note = |error: &Error| self.engine.system.history.note_refusal(&self.caller, parsed, error);
+        self.description(transaction, parsed, declared).await.inspect_err(note)
+    }
+
+    async fn description(
+        &self,
+        transaction: &UserTransaction,
+        parsed: &Parsed,
+        declared: &[Option<Type>],
+    ) -> Result<Description> {
         let Self { engine, caller, .. } = self;
         let view = transaction.work.peek(&engine.coordinator).await?;
         let authority = self.authority(transaction, &view)?;
@@ -71,11 +82,20 @@ impl Request {
         let Self { engine, login, caller, .. } = self;
         let (scope, history) = (&caller.scope, &engine.system.history);
         let mut record = history.begin(caller, parsed.text());
-        parsed.audited_as().into_iter().for_each(|kind| record.audit_as(kind));
+        record.audit(parsed);
         let bound = async {
+            if let Some(kind) = parsed.audited_as() {
+                transaction.changes_rights |= kind == system::AUDITED_RIGHTS;
+                history.make_room_in_audit(kind).await?;
+            }
             let takes_snapshot = transaction.work.pinned().is_none();
             let view = transaction.view(engine, caller, parsed.writes());
             let (view, mut ticket) = scope.tracker.waiting(Wait::Snapshot, view).await?;
+            // The snapshot is older than this statement, and so may this node's copy of the rights be.
+            if !takes_snapshot && self.has_role() {
+                drop(ticket);
+                ticket = scope.tracker.waiting(Wait::Snapshot, engine.coordinator.catch_up(&scope.user)).await?;
+            }
             let authority = match transaction.work.pinned().filter(|_| takes_snapshot) {
                 Some(snapshot) => self.authority_at(snapshot.clone(), &view)?,
                 None => self.authority(transaction, &view)?,
@@ -137,7 +157,7 @@ impl Request {
         if let (Ok(_), Parameters::Values(values), true) = (&outcome, parameters, is_fingerprinted)
             && !(run.view.snapshot.temporary_schema().is_some() && run.tables.iter().any(is_temporary))
         {
-            history.fingerprints.note(caller, parsed.text(), values, run.tables, run.totals.wire_bytes);
+            history.fingerprints.note((caller, is_concealed), parsed.text(), values, run.tables, run.totals.wire_bytes);
         }
         outcome
     }

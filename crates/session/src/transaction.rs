@@ -13,6 +13,9 @@ pub struct UserTransaction {
     listing: Option<Listing>,
     /// The most that its statements have needed.
     right: Option<Right>,
+    pub relied: access::Relied,
+    /// It has a statement that changes rights, which the audit record must have before anybody hears of the commit.
+    pub changes_rights: bool,
     /// It has changed a table of which its role may not read every row.
     pub has_written_blindly: bool,
     /// Its present statement is all of it, and so may commit outside the cluster.
@@ -25,7 +28,16 @@ impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, listing: None, right: None, has_written_blindly: false, is_one_statement: false, append: None }
+        Self {
+            work,
+            listing: None,
+            right: None,
+            relied: Default::default(),
+            changes_rights: false,
+            has_written_blindly: false,
+            is_one_statement: false,
+            append: None,
+        }
     }
 
     /// As `Transaction::view`.
@@ -63,8 +75,14 @@ impl UserTransaction {
     }
 
     pub async fn commit(self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        if self.changes_rights {
+            engine.system.history.save_audit().await?;
+        }
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;
+            if let Some(pinned) = self.work.pinned() {
+                model::interrupt::caught(|| self.relied.check(pinned, &engine.catalog().latest()))??;
+            }
         }
         let tell = self.teller();
         self.work.commit(scope).await.map_err(tell)

@@ -24,13 +24,13 @@ pub use bind::{AGGREGATES, WINDOW_FUNCTIONS, bind, column_name, definition, part
 pub use bind::{any_change_within, follow_recipe};
 pub use limits::STACK_BYTES;
 pub use lower::tree::columns_read;
-pub use parse::Signal;
 pub use parse::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use parse::{
     GroupCommand, MAX_NAME_BYTES, Parsed, PreparedAt, controls_transaction, declared_type, defaulted_columns,
     has_begin, identifier, is_untyped, memory_needed, names_in_list, parse, partition_of, quote_name, sql_type,
     statements_in,
 };
+pub use parse::{Signal, asks_for_role};
 pub use pg_catalog::KeptNames;
 pub use rights_script::{role_additions, role_definition};
 pub use schema::{MemorySchema, Schema, Surroundings, SystemTable};

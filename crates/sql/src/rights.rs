@@ -65,7 +65,7 @@ pub struct Need {
 }
 
 /// Which grants on a table or a view meet a need, beside those on the whole of it.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Extent {
     Whole,
     AnyColumn,

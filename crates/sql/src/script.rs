@@ -27,6 +27,11 @@ pub fn table_definition(table: &Table, schema: &dyn Schema) -> String {
     table_statements(table, |counter| schema.drawn(counter), schema, false).join(";\n")
 }
 
+/// As if nothing had been drawn from its sequences.
+pub(crate) fn unused_definition(table: &Table, schema: &dyn Schema) -> String {
+    table_statements(table, |_| model::Counter::default(), schema, false).join(";\n")
+}
+
 /// It also keeps sequences' last values, and a distribution undeclared. The tools of earlier releases cannot parse that.
 pub(crate) fn exact_definition(table: &Table, schema: &dyn Schema) -> String {
     table_statements(table, |counter| schema.drawn(counter), schema, true).join(";\n")

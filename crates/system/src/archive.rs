@@ -1,6 +1,8 @@
 //! The statements that have ended on this node, kept on its disk: its part of `shardline.history`, and of `shardline.audit`.
 //!
-//! They are lines of JSON, so that any later build can read them. Nothing is synced, and no statement waits for a write.
+//! They are lines of JSON, so that any later build can read them. The history is not synced, and no statement waits for it.
+
+mod audit_log;
 
 use std::{
     fs::{self, File},
@@ -38,9 +40,6 @@ const GATHER_FOR: Duration = Duration::from_millis(200);
 /// While the disk hangs, this much waits, and further statements are not kept.
 const WAITING_BYTES: usize = 512 << 10;
 
-/// The same for each folder of events.
-const WAITING_EVENT_BYTES: usize = 256 << 10;
-
 /// A search tests its condition on this much at a time.
 const BATCH_BYTES: usize = 128 << 10;
 
@@ -48,7 +47,7 @@ const BATCH_BYTES: usize = 128 << 10;
 pub struct Archive {
     dir: OnceLock<PathBuf>,
     waiting: Mutex<(Vec<Entry>, usize)>,
-    waiting_events: Mutex<[Vec<u8>; Event::FOLDERS.len()]>,
+    pub audit: Arc<audit_log::AuditLog>,
     arrived: Notify,
     searching: Arc<tokio::sync::Mutex<()>>,
 }
@@ -67,21 +66,18 @@ impl Archive {
         // Users' ids mean something only within one cluster, and a directory may have served another.
         let dir = dir.join(format!("{:08x}", catalog.cluster() as u32));
         let (this, dir) = (self.clone(), self.dir.get_or_init(|| dir).clone());
+        self.audit.start(dir.clone(), catalog.clone());
         memory::spawn(TheNode, async move {
             loop {
                 this.arrived.notified().await;
                 tokio::time::sleep(GATHER_FOR).await;
                 let ((entries, _), latest) = (std::mem::take(&mut *this.waiting.lock()), catalog.latest());
-                let events = std::mem::take(&mut *this.waiting_events.lock());
                 // The reserve of a full disk is for the catalog.
                 let Some(me) = latest.member(catalog.me()).filter(|me| !me.is_full) else { continue };
                 // Not on the thread that writes, which would keep the small blocks that it frees in its cache.
                 let (dir, texts) = (dir.clone(), lines(entries.into_iter().map(|entry| Ended::new(entry, &me.name))));
                 drop(latest);
-                let write = move || {
-                    let mut events = Event::FOLDERS.iter().zip(events);
-                    events.try_for_each(|(folder, text)| append_to(&dir.join(folder), &text)).and(append(&dir, texts))
-                };
+                let write = move || append(&dir, texts);
                 if let Ok(Err(error)) = memory::spawn_blocking(TheNode, write).await {
                     tracing::debug!(%error, "statements are missing from the history");
                 }
@@ -99,22 +95,16 @@ impl Archive {
         }
     }
 
-    pub fn add_event(&self, event: &Event) {
-        let text = &mut self.waiting_events.lock()[event.folder()];
-        if self.dir.get().is_some() && text.len() < WAITING_EVENT_BYTES {
-            add_line(text, event);
-            self.arrived.notify_one();
-        }
-    }
-
     pub async fn search(&self, request: Request, governor: &Arc<Governor>) -> Result<Part<Ended>> {
         self.read(governor, move |dir| search(&request, dir)).await
     }
 
     /// Only admins get any. `node` is this node's name.
     pub async fn search_events(&self, request: Request, node: String, governor: &Arc<Governor>) -> Result<Part<Event>> {
+        let unwritten = self.audit.write_all().await.map_or_else(|_| self.audit.unwritten(), |()| Vec::new());
         let search = move |dir: &Path| {
-            let events = read_lines(dir, Event::FOLDERS.into_iter().filter(|_| request.viewer.is_admin));
+            let events = unwritten.into_iter().chain(read_lines(dir, Event::FOLDERS.into_iter()));
+            let events = events.take_while(|_| request.viewer.is_admin);
             choose(&request, events.map(|event| Event { node: node.clone(), ..event }))
         };
         self.read(governor, search).await
@@ -154,13 +144,12 @@ fn add_line(text: &mut Vec<u8>, line: &impl Serialize) {
 }
 
 fn append(dir: &Path, texts: [Vec<u8>; 2]) -> io::Result<()> {
-    FOLDERS.iter().try_for_each(|&(folder, is_notable)| append_to(&dir.join(folder), &texts[usize::from(is_notable)]))
+    let texts = FOLDERS.iter().map(|&(folder, is_notable)| (folder, &texts[usize::from(is_notable)]));
+    texts.filter(|it| !it.1.is_empty()).try_for_each(|(folder, text)| newest_file(&dir.join(folder))?.write_all(text))
 }
 
-fn append_to(folder: &Path, text: &[u8]) -> io::Result<()> {
-    if text.is_empty() {
-        return Ok(());
-    }
+/// The file to append to, which is a new one if the last is full.
+fn newest_file(folder: &Path) -> io::Result<File> {
     let numbers = newest_first(folder);
     let mut number = numbers.first().copied().unwrap_or(0);
     if !fs::metadata(file(folder, number)).is_ok_and(|found| found.len() < FILE_BYTES) {
@@ -168,7 +157,7 @@ fn append_to(folder: &Path, text: &[u8]) -> io::Result<()> {
         fs::create_dir_all(folder)?;
         numbers.iter().skip(FILES - 1).try_for_each(|&old| fs::remove_file(file(folder, old)))?;
     }
-    File::options().append(true).create(true).open(file(folder, number))?.write_all(text)
+    File::options().append(true).create(true).open(file(folder, number))
 }
 
 fn file(folder: &Path, number: u64) -> PathBuf {

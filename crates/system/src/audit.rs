@@ -5,13 +5,21 @@ use std::net::IpAddr;
 use coordinator::now_micros;
 use model::{Error, Type, Value};
 use serde::{Deserialize, Serialize};
+use sql::Parsed;
 
 use crate::{
-    entry::{ENTRY_BYTES, Entry, State},
-    listing::Listed,
+    entry::ENTRY_BYTES,
+    history::shortened,
+    listing::{Listed, Wanted},
 };
 
 pub const VIEW: &str = "audit";
+
+/// The kind of the statements that are on the disk before they commit.
+pub const RIGHTS: &str = "rights";
+
+/// The most text in one row.
+const PIECE_BYTES: usize = 16 << 10;
 
 /// It is stored under its fields' names, so those stay.
 #[derive(Default, Serialize, Deserialize)]
@@ -39,27 +47,47 @@ impl Event {
     ];
 
     /// Each has its own room, so that no flood of one kind displaces another. Anybody can cause those of the last.
-    pub const FOLDERS: [&str; 4] = ["login", "rights", "definition", "refused"];
+    pub const FOLDERS: [&str; 4] = ["login", RIGHTS, "definition", "refused"];
 
     pub fn of_login(user: &str, from: IpAddr, error: Option<&Error>) -> Self {
         let (address, error) = (Some(from.to_string()), error.map(|it| it.state.as_str().into()));
         Self { at_micros: now_micros(), kind: "login".into(), user: user.into(), address, error, ..Self::default() }
     }
 
-    pub fn of_statement(kind: &str, entry: &Entry) -> Self {
-        let error = match &entry.state {
-            State::Done => None,
-            State::Failed(error) => error.clone(),
-            State::Running | State::Canceled => Some("canceled".into()),
+    /// None unless it belongs in the record. A change of rights is never cut, or a comment could hide it: a long one takes
+    /// several rows.
+    pub fn of_statement(parsed: &Parsed, user: &str, at_micros: i64, error: Option<String>) -> Vec<Self> {
+        let Some(kind) = parsed.audited_as() else { return Vec::new() };
+        let (mut rest, mut texts) = (parsed.text(), Vec::new());
+        if kind != RIGHTS || error.is_some() {
+            texts.push(shortened(std::mem::take(&mut rest)));
+        }
+        while !rest.is_empty() {
+            let piece;
+            (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+            texts.push(piece.into());
+        }
+        let event = |(text, at_micros)| Self {
+            at_micros,
+            kind: kind.into(),
+            user: user.into(),
+            error: error.clone(),
+            text: Some(text),
+            ..Self::default()
         };
-        let (user, text) = (entry.user.clone(), Some(entry.text.clone()));
-        Self { at_micros: entry.started_micros, kind: kind.into(), user, error, text, ..Self::default() }
+        texts.into_iter().zip(at_micros..).map(event).collect()
     }
 
     /// Its place in `FOLDERS`.
     pub fn folder(&self) -> usize {
         let own = Self::FOLDERS.iter().position(|&name| name == self.kind && self.error.is_none());
         own.unwrap_or(Self::FOLDERS.len() - 1)
+    }
+
+    /// False if the conditions on the column `node` leave out this one's rows.
+    pub fn is_node_wanted(wanted: &Wanted, name: &str) -> bool {
+        let column = Self::COLUMNS.iter().position(|it| it.0 == "node");
+        column.is_none_or(|at| wanted.allows(at, Self { node: name.into(), ..Self::default() }))
     }
 
     pub fn values(&self) -> [Value; Self::COLUMNS.len()] {

@@ -132,7 +132,7 @@ pub async fn bind(
                 }
                 audit::VIEW => {
                     let request = Request { viewer, wanted: of_audit.clone(), with_profiles: false, limit_bytes };
-                    heard.audit = peers.audit(&nodes, request, version).await?;
+                    heard.audit = peers.audit(&view.snapshot, view.down(), request).await?;
                 }
                 "history" => {
                     let (nodes, request) = asking_for(&of_history);

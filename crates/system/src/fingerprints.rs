@@ -20,6 +20,9 @@ const FINGERPRINTS_BYTES: usize = 128 << 10;
 /// A statement must be kept whole to be planned again, so one that is longer, with its parameters, is not kept.
 const MAX_STATEMENT_BYTES: usize = 8 << 10;
 
+/// No user has this id.
+const NOBODY: u64 = u64::MAX;
+
 /// By their user's id and their hash.
 #[derive(Default)]
 pub struct Fingerprints(Mutex<HashMap<(Option<u64>, u64), QueryFingerprint>>);
@@ -39,10 +42,10 @@ pub struct QueryFingerprint {
 }
 
 impl Fingerprints {
-    /// For a statement that has succeeded.
+    /// For a statement that has succeeded. One that `is_concealed` counts as nobody's, so only admins get advice from it.
     pub fn note(
         &self,
-        caller: &Caller,
+        (caller, is_concealed): (&Caller, bool),
         text: &str,
         parameters: &[(Value, Type)],
         tables: Vec<TableId>,
@@ -63,7 +66,8 @@ impl Fingerprints {
             runs: 1,
             wire_bytes,
         };
-        let (mut fingerprints, key) = (self.0.lock(), (caller.user_id, fingerprint.hash));
+        let (mut fingerprints, key) =
+            (self.0.lock(), (if is_concealed { Some(NOBODY) } else { caller.user_id }, fingerprint.hash));
         let before = fingerprints.remove(&key);
         let grows = before.as_ref().is_none_or(|before| before.bytes() < fingerprint.bytes());
         before.into_iter().for_each(|before| fingerprint.add(before));

@@ -11,6 +11,7 @@ use catalog::Catalog;
 use coordinator::{Canceller, Status, Totals, Tracker, now_micros};
 use model::{Error, NodeId, QueryId, Result, SqlState};
 use parking_lot::Mutex;
+use sql::Parsed;
 
 use crate::{
     Caller, Tally, Viewer,
@@ -44,8 +45,8 @@ struct Running {
     start: Instant,
     tracker: Tracker,
     canceller: Canceller,
-    /// Its kind in `shardline.audit`, if it belongs there.
-    audited_as: Option<&'static str>,
+    /// If it belongs in `shardline.audit`.
+    audited: Option<Parsed>,
 }
 
 #[derive(Default)]
@@ -93,15 +94,29 @@ impl History {
                 kept: Default::default(),
             };
             let (tracker, canceller) = (scope.tracker.clone(), scope.canceller.clone());
-            self.running
-                .lock()
-                .insert(id, Running { entry, start: Instant::now(), tracker, canceller, audited_as: None });
+            self.running.lock().insert(id, Running { entry, start: Instant::now(), tracker, canceller, audited: None });
         }
         Record { history: self.clone(), catalog: scope.node.catalog.clone(), id }
     }
 
     pub fn note_login(&self, user: &str, from: std::net::IpAddr, error: Option<&Error>) {
-        self.archive.add_event(&Event::of_login(user, from, error));
+        self.archive.audit.add([Event::of_login(user, from, error)]);
+    }
+
+    /// For a statement that fails while it is prepared, and so has no `Record`.
+    pub fn note_refusal(&self, caller: &Caller, parsed: &Parsed, error: &Error) {
+        let error = Some(shortened(&error.to_string()));
+        self.archive.audit.add(Event::of_statement(parsed, &caller.environment.user, now_micros(), error));
+    }
+
+    /// Before a statement that belongs in the audit record. It waits only if many before it have yet to be written.
+    pub async fn make_room_in_audit(&self, kind: &str) -> Result<()> {
+        self.archive.audit.make_room(kind).await
+    }
+
+    /// Returns once all changes of rights that have ended are on the disk.
+    pub async fn save_audit(&self) -> Result<()> {
+        self.archive.audit.save_rights().await
     }
 
     pub fn running(&self) -> usize {
@@ -146,7 +161,14 @@ impl History {
         self.recent.lock().push(entry.clone());
         drop(all);
         self.tally.add(&entry);
-        running.audited_as.into_iter().for_each(|kind| self.archive.add_event(&Event::of_statement(kind, &entry)));
+        if let Some(parsed) = running.audited {
+            let error = match &entry.state {
+                State::Done => None,
+                State::Failed(error) => error.clone(),
+                State::Running | State::Canceled => Some("canceled".into()),
+            };
+            self.archive.audit.add(Event::of_statement(&parsed, &entry.user, entry.started_micros, error));
+        }
         self.archive.add(entry);
     }
 }
@@ -184,8 +206,11 @@ impl Recent {
 }
 
 impl Record {
-    pub fn audit_as(&self, kind: &'static str) {
-        self.history.running.lock().entry(self.id).and_modify(|running| running.audited_as = Some(kind));
+    /// Adds the statement to the audit record when it ends, if it belongs there.
+    pub fn audit(&self, parsed: &Parsed) {
+        if parsed.audited_as().is_some() {
+            self.history.running.lock().entry(self.id).and_modify(|running| running.audited = Some(parsed.clone()));
+        }
     }
 
     pub fn id(&self) -> QueryId {

@@ -27,6 +27,7 @@ mod user_tables;
 mod views;
 mod vitals;
 
+pub use audit::RIGHTS as AUDITED_RIGHTS;
 pub use bind::{Authority, bind};
 pub use caller::{Caller, Viewer};
 pub use files::{Append, Warn};

@@ -58,6 +58,13 @@ impl Wanted {
         Self { condition: Expr::TRUE, order: Vec::new(), count: None }
     }
 
+    /// Whether the conditions that read only the column at this position hold for `item`. "Yes" is always safe.
+    pub fn allows(&self, position: usize, item: impl Listed) -> bool {
+        let (items, conditions) = ([item], self.condition.clone().conjuncts().into_iter());
+        let mut own = conditions.filter(|it| it.columns().iter().all(|column| column.id.0 as usize == position));
+        own.all(|it| values_of(&it, &items).ok().is_none_or(|values| values[0] == Value::Boolean(true)))
+    }
+
     fn compare(&self, one: &Place, other: &Place) -> Ordering {
         let by_key = |(key, pair): (&OrderKey, (&Value, &Value))| {
             let is_reversed = match pair {

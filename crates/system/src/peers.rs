@@ -2,9 +2,10 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use catalog::{Member, Snapshot};
 use futures::{Stream, StreamExt, stream};
 use memory::Governor;
-use model::{ClusterVersion, Error, Expr, NodeId, QueryId, Result, ShardId};
+use model::{ClusterVersion, Error, Expr, NodeId, QueryId, Result, ShardId, SqlState};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
 use transport::{Service, Transport};
@@ -150,16 +151,26 @@ impl Peers {
         self.statements(("history", nodes), request, Question::History).await
     }
 
-    pub async fn audit(
-        &self,
-        nodes: &[NodeId],
-        request: Request,
-        version: ClusterVersion,
-    ) -> Result<Vec<audit::Event>> {
-        if version < ClusterVersion::V9 {
+    /// Fails unless every member that may have wanted rows answers. Those that are `down` are not waited for.
+    pub async fn audit(&self, snapshot: &Snapshot, down: &[NodeId], request: Request) -> Result<Vec<audit::Event>> {
+        if snapshot.cluster_version() < ClusterVersion::V9 {
             return Err(Error::unsupported("reading shardline.audit before all nodes are upgraded"));
         }
-        self.statements((audit::VIEW, nodes), request, Question::Audit).await
+        let is_asked =
+            |it: &&Member| request.viewer.is_admin && audit::Event::is_node_wanted(&request.wanted, &it.name);
+        let nodes = Vec::from_iter(snapshot.members().iter().filter(is_asked).map(|it| it.id));
+        let lacking = |node| {
+            let name = snapshot.member(node).map_or("", |it| &it.name);
+            let message = format!("the audit record is incomplete, because node {name} does not answer");
+            Error::new(SqlState::NODE_UNAVAILABLE, message)
+                .with_hint(format!("Add WHERE node <> '{name}' to read the other nodes' part."))
+        };
+        nodes.iter().find(|node| down.contains(node)).map_or(Ok(()), |&node| Err(lacking(node)))?;
+        let ask = |node, limit_bytes| {
+            let answer = self.ask::<Result<Part<_>>>(node, Question::Audit(Request { limit_bytes, ..request.clone() }));
+            async move { answer.await.map_err(|_| lacking(node))?.map(Some) }
+        };
+        request.wanted.gather((audit::VIEW, &nodes), request.limit_bytes, ask).await
     }
 
     pub async fn sessions(&self, nodes: &[NodeId], request: Request) -> Result<Vec<sessions::Entry>> {

@@ -71,9 +71,12 @@ impl Tally {
             State::Canceled => counts.canceled += 1,
             _ => counts.done += 1,
         }
-        counts.retries += u64::from(totals.attempts.saturating_sub(1));
-        counts.wire_bytes += totals.wire_bytes;
-        counts.spilled_bytes += totals.spilled_bytes;
+        // Anybody can read these, and they would tell of hidden rows.
+        if !entry.is_concealed {
+            counts.retries += u64::from(totals.attempts.saturating_sub(1));
+            counts.wire_bytes += totals.wire_bytes;
+            counts.spilled_bytes += totals.spilled_bytes;
+        }
         counts.seconds += seconds;
         counts.buckets[BUCKET_SECONDS.partition_point(|bound| bound < seconds)] += 1;
     }

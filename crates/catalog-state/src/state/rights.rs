@@ -70,7 +70,11 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
         Key::User(name) => Some((Draft::default().user(base, name.clone()).cloned(), draft.user(base, name.clone()))),
         _ => None,
     }));
-    let written = draft.objects.changes().filter_map(|(_, object)| acl_of(object.as_ref()?)).filter(|_| !is_piece);
+    let spares_all_temporary = draft.cluster_version(base) >= Some(&ClusterVersion::V10);
+    let counts = |key: &ObjectKey, object: &Object| !(spares_all_temporary && is_in_temporary_schema(key, object));
+    let written =
+        draft.objects.changes().filter_map(|(key, object)| acl_of(object.as_ref().filter(|it| counts(key, it))?));
+    let written = written.filter(|_| !is_piece);
     let mut named = BTreeSet::from_iter(written.flat_map(Acl::roles));
     let heeds_policies = draft.cluster_version(base) >= Some(&ClusterVersion::V5) && !is_piece;
     for (_, object) in draft.objects.changes().filter(|_| heeds_policies) {
@@ -90,7 +94,10 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
     let dropped = BTreeSet::from_iter(ended.map(|user| user.id));
     for kind in [Kind::Table, Kind::View, Kind::Acl].into_iter().filter(|_| !dropped.is_empty()) {
         for found in draft.objects.over(rows, NEWEST).all(kind) {
-            let object = found?.1;
+            let (key, object) = found?;
+            if !counts(&key, &object) {
+                continue;
+            }
             named.extend(acl_of(&object).into_iter().flat_map(Acl::roles).filter(|id| dropped.contains(id)));
             let table = object.into_table().filter(|it| heeds_policies && !is_temporary(&it.schema));
             named.extend(table.iter().flat_map(|it| &policy_roles(&it.properties) & &dropped));
@@ -118,6 +125,15 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
 fn policy_roles(properties: &Properties) -> BTreeSet<RoleId> {
     let policies = properties.row_security.iter().flat_map(|it| it.policies.values());
     policies.flat_map(|policy| policy.roles.iter().copied()).filter(|&id| id != EVERYBODY).collect()
+}
+
+/// Whoever drops a role cannot see or change these, so any user could keep any role with a grant on one.
+fn is_in_temporary_schema(key: &ObjectKey, object: &Object) -> bool {
+    match (key, object) {
+        (_, Object::View(view)) => is_temporary(&view.name.schema),
+        (ObjectKey::Acl(Some(schema)), _) => is_temporary(schema),
+        _ => false,
+    }
 }
 
 /// Temporary tables keep no role from being dropped, since they go with its sessions.

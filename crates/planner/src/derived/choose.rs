@@ -245,6 +245,7 @@ pub fn at<'a>(query: &'a Query, path: &Path) -> &'a Logical {
 }
 
 pub fn normalized(query: &Query) -> Query {
-    let query = query.clone();
+    let mut query = query.clone();
+    crate::prepare::barriers::remove(&mut query);
     Query { shared: query.shared.into_iter().map(normalize).collect(), root: normalize(query.root), ..query }
 }

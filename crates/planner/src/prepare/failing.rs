@@ -45,10 +45,7 @@ pub struct EarlyFilters {
 impl EarlyFilters {
     pub fn new(query: &Query, context: &Context) -> Self {
         let has = |test: &dyn Fn(&Logical) -> bool| query.shared.iter().chain([&query.root]).any(|it| any(it, test));
-        // A client's rows may be gone by the time that the statement would start again.
-        let may_restart =
-            context.settings.uses(Technique::EarlyFilters) && !has(&|it| matches!(it, Logical::Input { .. }));
-        let on_error = (context.cluster_version >= ClusterVersion::V6).then_some(if may_restart {
+        let on_error = (context.cluster_version >= ClusterVersion::V6).then_some(if may_restart(query, context) {
             OnError::Restart
         } else {
             OnError::Keep
@@ -147,17 +144,25 @@ impl EarlyFilters {
     }
 }
 
+/// Whether the statement can start again after an error that came too early. A client's rows may be gone by then.
+pub fn may_restart(query: &Query, context: &Context) -> bool {
+    let reads_client = |plan| any(plan, &|it| matches!(it, Logical::Input { .. }));
+    context.settings.uses(Technique::EarlyFilters) && !query.shared.iter().chain([&query.root]).any(reads_client)
+}
+
 /// Keeps all that can overflow where it was written, for a statement that is started again after an early error.
 ///
-/// Otherwise a product or a text could grow too large in a row that a join drops, and so tell a view's reader of that row.
+/// Otherwise a product or a text could grow too large in a row that a join drops.
 pub fn pin_overflows(node: &mut Logical) {
+    use Function::{Add, Cast, Divide, Multiply, Negate, Subtract};
     let pinned = |expr: &Expr| {
         expr.replace(&mut |part| match part {
             Expr::Call { function: Function::Tried(_), .. } => Some(part.clone()),
-            Expr::Call {
-                function: Function::Add | Function::Subtract | Function::Multiply | Function::Divide | Function::Negate,
-                ..
-            } if can_fail(part) && is_movable(part) => Some(tried(part.clone(), OnError::Raise)),
+            Expr::Call { function: Add | Subtract | Multiply | Divide | Negate | Cast, .. }
+                if can_fail(part) && is_movable(part) =>
+            {
+                Some(tried(part.clone(), OnError::Raise))
+            }
             _ if can_outgrow(part) && is_movable(part) => Some(tried(part.clone(), OnError::Raise)),
             _ => None,
         })

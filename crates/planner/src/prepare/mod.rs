@@ -1,6 +1,7 @@
 //! What is done once for a query, before any plan is weighed: rewriting it, and gathering its joins into graphs.
 
 pub mod alternatives;
+pub mod barriers;
 mod branches;
 pub mod conditions;
 pub mod early_limit;

@@ -6,7 +6,7 @@ use model::{
     logical::{JoinKind, Logical},
 };
 
-use super::{branches::guard_columns, stored::Stored};
+use super::{barriers, branches::guard_columns, stored::Stored};
 use crate::prepare::conditions::{
     checks_rows, implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls,
     restriction, split, substitute, without_row_checks,
@@ -115,6 +115,13 @@ pub fn push(node: Logical, mut conditions: Vec<Expr>) -> Logical {
         }
         Logical::Join { kind, left, right, on } => {
             return Join { kind, left: *left, right: *right, on: on.conjuncts() }.add(vec![], conditions);
+        }
+        Logical::Limit { input, .. } if node.is_barrier() => {
+            push(*input, barriers::copies_to_pass(&mut conditions)).behind_barrier()
+        }
+        Logical::Scan { .. } => {
+            conditions = conditions.into_iter().map(barriers::unmarked_if_plain).collect();
+            node
         }
         // Below a LIMIT, a condition would change which rows are the first.
         other => other,

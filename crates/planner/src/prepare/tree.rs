@@ -49,6 +49,7 @@ pub enum Kind {
     Window(Box<LogicalNode>, Box<Windowing>),
     Unnest(Box<LogicalNode>, Unnest),
     Limit(Limit),
+    Barrier(Box<LogicalNode>),
     Turns(Turns),
     /// Each input comes with the columns that become the delivered ones.
     Union(Vec<(LogicalNode, Vec<Column>)>),
@@ -58,7 +59,7 @@ impl LogicalNode {
     /// Whether the keys that a join wants can spare it work: its rows come from groups, or from partitions of a window.
     pub fn takes_keys(&self) -> bool {
         match &self.kind {
-            Kind::Filter(input, _) | Kind::Map(input, _) => input.takes_keys(),
+            Kind::Filter(input, _) | Kind::Map(input, _) | Kind::Barrier(input) => input.takes_keys(),
             Kind::Union(inputs) => matches!(&inputs[..], [(input, _)] if input.takes_keys()),
             Kind::Window(_, windowing) => !windowing.window.partition.is_empty(),
             kind => matches!(kind, Kind::Aggregate(..)),
@@ -80,6 +81,7 @@ impl LogicalNode {
             | Kind::Map(input, _)
             | Kind::Aggregate(input, _)
             | Kind::Window(input, ..)
+            | Kind::Barrier(input)
             | Kind::Unnest(input, _) => vec![input],
             Kind::Limit(limit) => limit.inputs.iter().collect(),
             Kind::Turns(limit) => limit.turns.iter().map(|turn| &turn.node).collect(),
@@ -238,6 +240,9 @@ impl Lowering<'_> {
                 unnest.sets.retain(|(_, member)| !unnest.is_regular || columns.contains(member));
                 unnest.sets.extend(first.filter(|_| unnest.sets.is_empty()));
                 Kind::Unnest(Box::new(self.lower(*input, &and(unnest.reads()))), unnest)
+            }
+            Logical::Limit { input, .. } if logical.is_barrier() => {
+                Kind::Barrier(Box::new(self.lower(*input, &columns)))
             }
             Logical::Limit { input, order, offset, count } if order.is_empty() && count_sides(&input) > 1 => {
                 Kind::Turns(self.turns(*input, offset, count, &columns))

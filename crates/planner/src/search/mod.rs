@@ -127,6 +127,8 @@ impl Search<'_> {
             Kind::Window(input, windowing) => self.windows(input, windowing, columns, learned),
             Kind::Limit(limit) => self.limit_or_trial(limit, columns),
             Kind::Turns(turns) => self.limit_in_turns(turns, columns),
+            // The conditions may have the reader's expressions in them, and the keys are only columns.
+            Kind::Barrier(input) => self.plan(input, &Learned { conditions: vec![], keys: learned.keys.clone() }),
             Kind::Union(inputs) if let [(input, own)] = &inputs[..] => {
                 let renames = columns.iter().zip(own).map(|(&column, &own)| (column, own.into())).collect_vec();
                 each(input, &learned.below(&renames), &|input| input.project(columns, renames.clone()))

@@ -34,8 +34,9 @@ use crate::{
     costing::common::CommonValues,
     derived::choose::{self, Reuse},
     prepare::{
+        barriers,
         conditions::any,
-        failing::{EarlyFilters, pin_overflows},
+        failing::{EarlyFilters, may_restart, pin_overflows},
         tree::{LogicalNode, Lowering},
     },
     report::{
@@ -111,9 +112,16 @@ impl Round {
 }
 
 impl Planner {
-    pub fn new(mut query: Query, goal: Goal, context: Context) -> Result<Self> {
-        if !context.settings.uses(Technique::EarlyFilters) && context.cluster_version >= model::ClusterVersion::V6 {
+    pub fn new(mut query: Query, goal: Goal, mut context: Context) -> Result<Self> {
+        let has_marks = context.cluster_version >= model::ClusterVersion::V6;
+        if has_marks && !context.settings.uses(Technique::EarlyFilters) {
             query.shared.iter_mut().chain([&mut query.root]).for_each(pin_overflows);
+        }
+        if !has_marks || may_restart(&query, &context) {
+            barriers::remove(&mut query);
+        } else if query.has_barrier() {
+            // A derived table would be matched across it.
+            context.derived.clear();
         }
         if !query.recursions.is_empty() {
             return Parts::first_planner(query, goal, Context { derived: vec![], ..context });

@@ -116,6 +116,8 @@ impl Readers<'_> {
             }
             // Any other input may have no end.
             Logical::Limit { .. } if !reads_only_tables(plan) => None,
+            // The conditions above it would be tested on rows that it hides.
+            Logical::Limit { .. } if plan.is_barrier() => None,
             // However it breaks ties, it keeps the same values of the keys that it sorts by.
             Logical::Limit { input, order, .. }
                 if columns

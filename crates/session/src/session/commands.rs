@@ -138,7 +138,7 @@ impl Session {
             }
             SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
                 self.block = Block::Statement;
-                self.end_statement(&self.scope()).await?;
+                self.end_statement_later(&self.scope()).await?;
                 "COMMIT"
             }
             SessionCommand::Commit | SessionCommand::Rollback => {

@@ -35,6 +35,11 @@ impl Request {
         Ok(Authority { identity: self.identity_in(&latest, view)?, pinned: Some(latest.clone()), latest })
     }
 
+    /// Whether it has any rights that could be taken away. A client of a cluster without users has none, unless it plays a role.
+    pub fn has_role(&self) -> bool {
+        self.role_ids != [None; 2] || !matches!(self.login.role(self.engine.authenticator()), Ok(None))
+    }
+
     pub(super) fn identity(&self, view: &View) -> Result<Identity> {
         self.identity_in(&self.engine.catalog().latest(), view)
     }
@@ -50,7 +55,7 @@ impl Request {
     pub(super) fn authorize(
         &self,
         transaction: &mut UserTransaction,
-        (Identity { actor, .. }, view): (&Identity, &View),
+        (identity @ Identity { actor, .. }, view): (&Identity, &View),
         parsed: &Parsed,
         Bound { statement, needs, .. }: &Bound,
     ) -> Result<()> {
@@ -63,6 +68,9 @@ impl Request {
         let held = self.login.role(self.engine.authenticator())?.map_or(Right::Admin, |role| role.right);
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
         access::check(needs, actor, view.snapshot.roles())?;
+        if parsed.writes() {
+            transaction.relied.add(needs, identity, self.engine.catalog().latest().roles());
+        }
         let is_blind = |need: &Need| {
             let to_read = || [Need { privileges: Some(Privileges::SELECT), extent: Extent::Whole, ..need.clone() }];
             need.privileges != Some(Privileges::SELECT) && need.is_policed

@@ -45,6 +45,9 @@ impl<'a> StatementBinder<'a> {
         binder.queries.check_populated()?;
         binder.queries.check_complete()?;
         binder.refuse_only(parsed)?;
+        if let (Some(_), Statement::Query { query, .. }) = (parsed.part(), &statement) {
+            binder.queries.need_for_part(query);
+        }
         binder.add_needs(&mut statement)?;
         let definitions = DefinitionBinder::new(&mut binder.queries);
         definitions.check_new_names(&mut statement)?;

@@ -226,6 +226,7 @@ pub fn correlated_recursion() -> Error {
 pub fn is_cheap(plan: &Logical) -> bool {
     match plan {
         Logical::Filter { input, .. } | Logical::Map { input, .. } => is_cheap(input),
+        Logical::Limit { input, .. } if plan.is_barrier() => is_cheap(input),
         other => other.inputs().is_empty(),
     }
 }
@@ -253,7 +254,7 @@ fn is_repeatable(plan: &Logical) -> bool {
         !matches!(call.function, Aggregate::StringAgg | Aggregate::CoMoments) && call.args.iter().all(is_exact)
     };
     let own = match plan {
-        Logical::Limit { .. } | Logical::Window { .. } => false,
+        Logical::Limit { .. } | Logical::Window { .. } => plan.is_barrier(),
         Logical::Aggregate { keys, calls, .. } => keys.iter().all(is_exact) && calls.iter().all(is_orderless),
         _ => true,
     };

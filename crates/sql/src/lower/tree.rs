@@ -55,6 +55,21 @@ pub fn first_row(input: Logical) -> Logical {
     Logical::Limit { input: Box::new(input), order: Vec::new(), offset: 0, count: Some(1) }
 }
 
+/// Puts a barrier above the last operator of `plan` that can leave out rows of a table.
+pub fn add_barrier(mut plan: &mut Logical) {
+    while let Logical::Map { input, .. } = plan {
+        plan = input;
+    }
+    let mut reads_table = false;
+    walk(plan, &mut |it| reads_table |= matches!(it, Logical::Scan { .. } | Logical::Shared { .. }));
+    // Nothing crosses a limit, or an aggregation of all rows.
+    let needs_none = matches!(plan, Logical::Scan { .. } | Logical::Limit { .. })
+        || matches!(plan, Logical::Aggregate { keys, .. } if keys.is_empty());
+    if reads_table && !needs_none {
+        *plan = take(plan).behind_barrier();
+    }
+}
+
 pub fn unique(columns: Vec<Column>) -> Vec<Column> {
     columns.into_iter().unique().collect()
 }

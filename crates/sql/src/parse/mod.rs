@@ -75,6 +75,7 @@ pub use split::{controls_transaction, has_begin, memory_needed, names_after_only
 use sqlparser::ast;
 pub use subscriptions::{ConnectionString, NewSubscription, SubscriptionCommand, SubscriptionVerb};
 pub use table::{CheckDefinition, ColumnDefinition, Constraint, Element, Existing, Including, Lifetime};
+pub use tokens::asks_for_role;
 pub use types::{declared_type, sql_type, type_name, type_named};
 pub use view::{ListedSource, ViewDefinition};
 

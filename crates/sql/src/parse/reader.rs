@@ -11,7 +11,7 @@ use super::{dialect::Postgres, offsets::Offsets, tokens};
 use crate::limits::{MAX_DEPTH, too_complex};
 
 /// PostgreSQL cuts names to this length.
-pub const MAX_NAME_BYTES: usize = 63;
+pub use model::role::MAX_NAME_BYTES;
 
 /// A cursor over the tokens of one statement.
 pub struct Reader<'a> {

@@ -261,3 +261,18 @@ fn follows_from(token: &Token) -> bool {
 fn is_table_name(token: &TokenWithSpan) -> bool {
     matches!(&token.token, Token::Word(word) if word.keyword != Keyword::FROM)
 }
+
+/// Whether a stored text asks who runs it, or what that role may do. "Yes" is always safe.
+pub fn asks_for_role(text: &str) -> bool {
+    let Ok(tokens) = tokenize(text) else { return true };
+    let tokens = Vec::from_iter(tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_))));
+    tokens.iter().enumerate().any(|(at, token)| {
+        let Token::Word(word) = token else { return false };
+        let (name, is_call) = (word.value.to_lowercase(), tokens.get(at + 1) == Some(&&Token::LParen));
+        let is_keyword = word.quote_style.is_none() && (at == 0 || *tokens[at - 1] != Token::Period);
+        match name.as_str() {
+            "current_user" | "current_role" | "session_user" | "user" => is_call || is_keyword,
+            _ => is_call && (name == "pg_has_role" || name.starts_with("has_") && name.ends_with("_privilege")),
+        }
+    })
+}

@@ -1,8 +1,9 @@
 //! The grammar of CREATE, ALTER and DROP ROLE, which may also say USER or GROUP.
 
+use itertools::Itertools;
 use model::{Error, Result, Right, SqlState, role::Attribute};
 
-use super::reader::Reader;
+use super::{quote_name, reader::Reader};
 use crate::{
     SessionCommand,
     rights::{Password, RoleName, RoleOptions, UserCommand},
@@ -136,15 +137,39 @@ impl Reader<'_> {
 }
 
 impl UserCommand {
-    /// The statement as it may be shown to others.
+    /// The statement as it may be shown to others, with all of its other options. None if it has no password.
     pub(super) fn without_password(&self) -> Option<String> {
         let (verb, name, options) = match self {
-            Self::Create { name, options } => ("CREATE", name.as_str(), options),
-            Self::Alter { name: RoleName::Named(name), options } => ("ALTER", name.as_str(), options),
-            Self::Alter { options, .. } => ("ALTER", "CURRENT_USER", options),
+            Self::Create { name, options } => ("CREATE", quote_name(name).to_string(), options),
+            Self::Alter { name, options } => ("ALTER", spelled(name), options),
             Self::Set { .. } | Self::Drop { .. } | Self::Membership { .. } => return None,
         };
-        let rights = options.right.map(|right| format!(" RIGHTS {right}")).unwrap_or_default();
-        options.password.as_ref().map(|_| format!("{verb} USER {name} PASSWORD ***{rights}"))
+        let RoleOptions { password, right, is_superuser, attributes, member_of, members, admins } = &**options;
+        password.as_ref()?;
+        let mut words = vec![format!("{verb} USER {name} PASSWORD ***")];
+        let switch = |word: &str, is_on: bool| format!("{}{}", if is_on { "" } else { "NO" }, word.to_uppercase());
+        words.extend(right.map(|right| format!("RIGHTS {right}")));
+        words.extend(is_superuser.map(|is_on| switch("superuser", is_on)));
+        for (word, attribute, holds) in SWITCHES {
+            let mut said = attributes.iter().rfind(|it| it.0 == attribute).map(|it| it.1 == holds);
+            // CREATE USER implies LOGIN, and CREATE ROLE the opposite.
+            if verb == "CREATE" && attribute == Attribute::NoLogin {
+                said = (said != Some(true)).then_some(false);
+            }
+            words.extend(said.map(|is_on| switch(word, is_on)));
+        }
+        let lists = [("IN ROLE", member_of), ("ROLE", members), ("ADMIN", admins)].into_iter();
+        let listed = |(word, names): (_, &Vec<_>)| format!("{word} {}", names.iter().map(spelled).join(", "));
+        words.extend(lists.filter(|it| !it.1.is_empty()).map(listed));
+        Some(words.join(" "))
+    }
+}
+
+fn spelled(name: &RoleName) -> String {
+    match name {
+        RoleName::Named(name) | RoleName::Created(name) => quote_name(name).to_string(),
+        RoleName::Current => "CURRENT_USER".into(),
+        RoleName::Session => "SESSION_USER".into(),
+        RoleName::Public => "PUBLIC".into(),
     }
 }

@@ -29,11 +29,12 @@ impl DefinitionBinder<'_, '_> {
             return Ok(truncate);
         }
         self.needs_of(&mut truncate)?;
-        partitions.iter().for_each(|partition| self.resolver().need(&partition.parent, Privileges::TRUNCATE));
-        partitions.iter().for_each(|partition| self.resolver().rely_on_name_of(partition));
-        partitions
-            .iter()
-            .for_each(|partition| self.resolver().note_partition_event(partition, PartitionEvent::Truncated));
+        for partition in &partitions {
+            self.resolver().need(&partition.parent, Privileges::TRUNCATE);
+            self.resolver().need_to_choose_by_bound(partition);
+            self.resolver().rely_on_name_of(partition);
+            self.resolver().note_partition_event(partition, PartitionEvent::Truncated);
+        }
         let steps = partitions.iter().map(|partition| self.emptying(partition)).chain([Ok(truncate)]).try_collect()?;
         Ok(Statement::Steps { tag: "TRUNCATE TABLE", steps })
     }

@@ -286,7 +286,7 @@ fn is_harmless(side: &Logical, count: u64) -> bool {
         Logical::Filter { condition, .. } => count == 1 && !expression::can_fail(&expression::fold(condition.clone())),
         Logical::Union { .. } | Logical::Scan { .. } | Logical::Values { .. } | Logical::Series(_) => true,
         Logical::Unnest { unnest, .. } => unnest.is_regular,
-        _ => false,
+        _ => side.is_barrier(),
     };
     itself && side.inputs().into_iter().all(|input| is_harmless(input, count))
 }

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeSet;
 
+use expression::Constraint;
 use itertools::izip;
 use model::{
-    Column, Table, TableId,
+    Column, Distribution, Expr, Table, TableId, Type,
     acl::{Kind, Privileges},
+    logical::{Logical, Query, Source},
 };
 
 use super::{QueryBinder, scope::Field};
 use crate::{
     bind::resolve::Named,
+    lower::tree,
+    parse::Name,
     rights::{Extent, Need, Secured},
 };
 
@@ -56,6 +60,19 @@ impl QueryBinder<'_> {
         self.resolver.needs.borrow_mut().extend(named.map(|(_, need)| need));
     }
 
+    /// PART chooses rows by their distribution key, so it tells of that key whether or not the query gives it.
+    pub fn need_for_part(&self, query: &Query) {
+        tree::walk(&query.root, &mut |operator| {
+            if let Logical::Scan { source: Source::Table(table), columns, .. } = operator
+                && let Distribution::Hashed(key) = &table.distribution
+            {
+                let is_given = |at: &usize| columns.iter().any(|it| it.0 == *at && query.output.contains(&it.1));
+                let others = Vec::from_iter(key.iter().copied().filter(|at| !is_given(at)));
+                self.resolver.need_on_columns(table, Privileges::SELECT, &others);
+            }
+        });
+    }
+
     pub fn note_written(&mut self, table: &Table, privilege: Privileges, positions: &[usize]) {
         if !table.properties.acl.as_ref().is_none_or(|acl| acl.columns.is_empty()) {
             self.column_rights.listed.insert((table.origin, privilege));
@@ -74,4 +91,11 @@ impl QueryBinder<'_> {
             self.resolver.need_within(table, privilege, extent);
         }
     }
+}
+
+/// What stands for a column that the role may not read. Naming it adds a need that is not met, and the planner drops what
+/// nothing reads. So it is computed only if some syntax has used it unnoted, which must then give no answer.
+pub fn withheld(ty: Type, relation: &Name) -> Expr {
+    let refusal = format!("permission denied for table {}", relation.name);
+    expression::checked(tree::null(ty), Constraint::Policy, vec![(Expr::FALSE, refusal)])
 }

@@ -2,7 +2,7 @@
 //! `pg_catalog`, they read no other definition, so they work however large the catalog is. So does
 //! `shardline.objects(first, count)`, which lists a few names.
 
-use model::{Error, Expr, FullName, Result, Type, Value, logical::Logical};
+use model::{Error, Expr, FullName, Result, Type, Value, acl::Privileges, logical::Logical};
 
 use super::{QueryBinder, scope::Field};
 use crate::{
@@ -56,7 +56,11 @@ impl QueryBinder<'_> {
                 self.definition_of_kind(self.name_given("shardline.definition_of", std::slice::from_ref(name))?, kind)?
             }
             _ => match self.relation_or_function(&self.name_given("shardline.definition_of", args)?) {
+                Some((_, Named::Table(table))) if !self.may_see_positions(&table) => {
+                    Some(self.with_foreign_keys(crate::script::unused_definition(&table, self.schema), &table))
+                }
                 Some((_, Named::Table(table))) => {
+                    self.need_for_positions(&table);
                     Some(self.with_foreign_keys(crate::table_definition(&table, self.schema), &table))
                 }
                 Some((_, Named::View(view))) => Some(crate::view_definition(&view, self.schema)),
@@ -65,6 +69,18 @@ impl QueryBinder<'_> {
         };
         let rows = statement.into_iter().map(|statement| vec![Value::Text(statement)]).collect();
         Ok(self.description(label, &[("statement", Type::Text)], rows))
+    }
+
+    /// How far a sequence has got takes SELECT, as `currval` does.
+    fn may_see_positions(&self, table: &model::Table) -> bool {
+        let (kind, acl) = (crate::rights::Secured::of(table).kind(), table.properties.acl());
+        self.schema.identity().is_none_or(|it| it.actor.privileges(kind, &acl).contains(Privileges::SELECT))
+    }
+
+    fn need_for_positions(&self, table: &model::Table) {
+        if !table.properties.sequences.is_empty() {
+            self.resolver.need(table, Privileges::SELECT);
+        }
     }
 
     /// A function goes by its stored name here.
@@ -79,6 +95,7 @@ impl QueryBinder<'_> {
     fn definition_of_kind(&self, name: Name, kind: &str) -> Result<Option<String>> {
         if kind == "exact" {
             let Some((_, Named::Table(table))) = self.resolver.look_up(&name) else { return Ok(None) };
+            self.need_for_positions(&table);
             return Ok(Some(self.with_foreign_keys(crate::script::exact_definition(&table, self.schema), &table)));
         }
         if kind == "materialized view" {

@@ -8,7 +8,9 @@ use model::{
 use sqlparser::ast;
 
 use super::{
-    QueryBinder, Rows, fail,
+    QueryBinder, Rows,
+    column_rights::withheld,
+    fail,
     function::{arguments, built_in},
     json::RECORD_FUNCTIONS,
     refuse,
@@ -147,7 +149,7 @@ impl QueryBinder<'_> {
             .properties()
             .enforced_keys()
             .next()
-            .filter(|it| it.1.kind == model::KeyKind::Primary)
+            .filter(|it| it.1.kind == model::KeyKind::Primary && matches!(named, Named::Table(_)))
             .map(|it| it.1.columns.clone());
         let mut relation = match named {
             Named::Table(table) => {
@@ -162,7 +164,7 @@ impl QueryBinder<'_> {
                     columns.into_iter().partition(|it| self.may_scan(&need, it.0));
                 let mut plan = self.visible_rows(table, label.clone(), scanned)?;
                 if !others.is_empty() {
-                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, tree::null(own.ty))).collect());
+                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, withheld(own.ty, name))).collect());
                 }
                 self.labelled(plan, fields, label, alias)?
             }
@@ -188,7 +190,7 @@ impl QueryBinder<'_> {
                 // A partition's columns may have been renamed since this text was written.
                 izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
                 for (_, (_, value)) in rows.outputs.iter_mut().enumerate().filter(|it| !self.may_scan(&need, it.0)) {
-                    *value = tree::null(value.ty());
+                    *value = withheld(value.ty(), name);
                 }
                 self.relation(rows, &name.name, alias)?
             }
@@ -198,9 +200,10 @@ impl QueryBinder<'_> {
         tables[0].row = izip!(names, &*fields).map(|(name, field)| Field { name, ..*field }).collect();
         [fields, &mut tables[0].fields].into_iter().for_each(|fields| fields.truncate(known));
         relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
-        if let (Some(key), Some(origin), Logical::Scan { columns, .. }) = (primary_key, source.table, &relation.plan) {
-            let column = |at: &usize| columns.iter().find(|(own, _)| own == at).map(|&(_, column)| column);
-            relation.scope.tables[0].primary_key = Some(origin).zip(key.iter().map(column).collect());
+        if let (Some(key), Some(origin)) = (primary_key, source.table) {
+            let item = &mut relation.scope.tables[0];
+            let column = |at: &usize| izip!(&positions, &item.row).find(|it| it.0 == at).map(|it| it.1.column);
+            item.primary_key = Some(origin).zip(key.iter().map(column).collect());
         }
         Ok(relation)
     }

@@ -71,7 +71,7 @@ impl QueryBinder<'_> {
         // hidden values. So the query gets columns that are NULL in a hidden row, whatever the order.
         let masks =
             columns.into_iter().map(|(own, stored)| (own, tree::when(is_visible.clone(), stored.into()))).collect();
-        Ok(tree::map(tree::filter(plan, [is_visible]), masks))
+        Ok(tree::map(tree::filter(plan, [is_visible]).behind_barrier(), masks))
     }
 
     /// A partition's own policies are never applied. If it has row security, its name is closed instead, unless its parent's

@@ -21,7 +21,9 @@ impl QueryBinder<'_> {
 
     pub fn view(&mut self, view: Arc<View>) -> Result<Rows> {
         self.check_not_closed(&view)?;
-        self.within_view(view, Self::query)
+        let mut rows = self.within_view(view, Self::query)?;
+        crate::lower::tree::add_barrier(&mut rows.plan);
+        Ok(rows)
     }
 
     /// A view sees none of the names of the query that uses it.

@@ -5,6 +5,7 @@ use std::{borrow::Cow, collections::BTreeMap, sync::Arc};
 use itertools::Itertools;
 use model::{
     FullName, Result, Table, TableColumn, View,
+    acl::{Kind, Privileges},
     dependencies::Reference,
     partitions::{PartitionBound, PartitionEvent, PartitionUse},
 };
@@ -64,6 +65,18 @@ impl Resolver<'_> {
         let parent = table.properties.partitioned.as_ref().map(|_| Reference::Id(table.origin));
         let readers = self.schema.views_referring(parent.into_iter().collect());
         readers.filter(|view| view.parent() == Some(table.origin)).collect()
+    }
+
+    /// For a statement that changes the rows within the bound, and so tells which those are. It takes SELECT on the partition,
+    /// or else on the columns of the parent that the bound is about.
+    pub fn need_to_choose_by_bound(&self, Partition { view, parent, .. }: &Partition) {
+        let held = self.schema.identity().map(|it| it.actor.privileges(Kind::Table, &view.properties.acl()));
+        match &parent.properties.partitioned {
+            Some(scheme) if held.is_none_or(|it| !it.contains(Privileges::SELECT)) => {
+                self.need_on_columns(parent, Privileges::SELECT, &scheme.columns)
+            }
+            _ => self.need_on_view(view, Some(Privileges::SELECT)),
+        }
     }
 
     pub fn rely_on_name_of(&self, Partition { view, .. }: &Partition) {

@@ -70,6 +70,7 @@ impl WriteBinder<'_, '_> {
             self.queries.note_if_incomplete(&target.table);
             return Ok((target, scan));
         };
+        self.written_partition.iter().for_each(|partition| self.resolver().need_to_choose_by_bound(partition));
         let is_within = self.queries.is_within(&target.table, Some(&bound), &target.row)?;
         Ok((target, tree::filter(scan, [is_within])))
     }

@@ -1,0 +1,52 @@
+//! The privileges that a transaction's writes took, which must last until its commit.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use catalog::Snapshot;
+use model::{
+    Result,
+    acl::Privileges,
+    role::{Actor, RoleId, Roles, denied},
+};
+use sql::rights::{Extent, Identity, Need, Secured, Terms};
+
+use crate::check::{check_one, newer};
+
+/// Each need is kept once for each session user and role, with the roles as they were when it was first met.
+#[derive(Default)]
+pub struct Relied(BTreeMap<([RoleId; 2], Secured, Option<Privileges>, Extent), (Need, Arc<Roles>)>);
+
+impl Relied {
+    /// For a statement that writes, and whose needs are met. `roles` are those of the newest catalog.
+    pub fn add(&mut self, needs: &[Need], Identity { actor, session, .. }: &Identity, roles: &Arc<Roles>) {
+        // What it has read, it was allowed to know. An admin needs no privilege, and is checked for still being one.
+        let is_to_change = |need: &&Need| need.privileges != Some(Privileges::SELECT) && need.terms.role.is_none();
+        for need in needs.iter().filter(is_to_change).filter(|_| !(actor.is_admin() && actor.role.id == session.id)) {
+            let key = ([session.id, actor.role.id], need.object.clone(), need.privileges, need.extent);
+            self.0.entry(key).or_insert_with(|| (need.clone(), roles.clone()));
+        }
+    }
+
+    /// Fails if others have taken one away. The transaction's own changes of rights do not count, since they came in its order.
+    pub fn check(&self, pinned: &Snapshot, latest: &Snapshot) -> Result<()> {
+        for (([session, role], ..), (need, roles_then)) in &self.0 {
+            model::interrupt::poll();
+            let meets = |roles: &Arc<Roles>, terms: &Terms| {
+                let anybody = Actor::trusted("", roles.clone());
+                let (user, actor) = (anybody.other(*session), anybody.other(*role));
+                // A client that is taken on trust has a built-in role, and may become any other.
+                if session != role && *session != model::role::CLUSTER && !user.is_member_of(*role) {
+                    return Err(denied(format!("permission denied to set role \"{}\"", actor.role.name)));
+                }
+                check_one(need, terms, &actor)
+            };
+            let then = need.newer_terms.as_ref().unwrap_or(&need.terms);
+            let now = newer(&need.object, pinned, latest).map(|it| Terms { role: None, acl: it.acl });
+            if meets(roles_then, then).is_ok() {
+                let refusal = "It was revoked before the commit, so the transaction is undone.";
+                meets(latest.roles(), now.as_ref().unwrap_or(then)).map_err(|error| error.with_detail(refusal))?;
+            }
+        }
+        Ok(())
+    }
+}
