@@ -91,20 +91,49 @@ async fn a_row_that_was_changed_in_a_shard_which_has_split_is_given_once() {
 
 #[tokio::test]
 async fn a_bookmark_keeps_the_values_of_deleted_rows_while_older_files_are_collected() {
-    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 2 --history 0").await;
+    keeps_the_values_of_deleted_rows("--history 0", "DROP TABLE dropped").await;
+}
+
+#[tokio::test]
+async fn a_bookmark_keeps_the_values_of_deleted_rows_while_history_is_purged() {
+    keeps_the_values_of_deleted_rows("", "DROP TABLE dropped PURGE").await;
+}
+
+async fn keeps_the_values_of_deleted_rows(history: &str, drop: &str) {
+    let cluster = Cluster::start_with(1, format!("--memory 256MiB --threads 2 {history}").trim()).await;
     let client = cluster.connect(1).await;
     let create = |name| format!("CREATE TABLE {name} AS SELECT k, 2 * k AS v FROM generate_series(1, 200000) k");
     client.run(&create("dropped")).await;
     let older = cluster.segments(1);
-    for sql in ["DROP TABLE dropped", &create("t"), "INSERT INTO t VALUES (0, 1)", "CREATE BOOKMARK b"] {
+    for sql in [drop, &create("t"), "INSERT INTO t VALUES (0, 1)", "CREATE BOOKMARK b"] {
         client.run(sql).await;
     }
     // More ranges of ids than one pass looks for.
     client.run("DELETE FROM t WHERE k % 2 = 0").await;
+    client.run("PURGE TABLE t").await;
     let deleted = "SELECT deleted_rows FROM shardline.tables";
     eventually("the deleted rows are dropped", async || client.row(deleted).await == "0").await;
     eventually("older files are collected", async || older.keys().all(|file| !file.exists())).await;
     assert_eq!(client.row("SELECT count(*), sum(v) FROM shardline.deleted_rows('t', 'b')").await, "100001|20000200001");
+}
+
+#[tokio::test]
+async fn a_reader_is_told_if_its_table_was_swapped_or_published_after_the_bookmark() {
+    let cluster = Cluster::start(1).await;
+    let (client, restorer) = (cluster.connect(1).await, cluster.connect(1).await);
+    let added = |table| format!("SELECT k FROM shardline.added_rows('{table}', 'b')");
+    client.run("CREATE TABLE t AS SELECT 1 AS k; CREATE TABLE rebuilt AS SELECT 2 AS k").await;
+    restorer.run("BEGIN STAGED; CREATE TABLE staged AS SELECT 3 AS k").await;
+    // So many that the first is committed as a piece.
+    for number in 0..70 {
+        restorer.run(&format!("CREATE TABLE other{number} (k int)")).await;
+    }
+    client.run("CREATE BOOKMARK b").await;
+    restorer.run("COMMIT").await;
+    client.run("INSERT INTO t VALUES (4)").await;
+    client.run("ALTER TABLE t RENAME TO old; ALTER TABLE rebuilt RENAME TO t").await;
+    assert_eq!([client.state(&added("t")).await, client.state(&added("staged")).await], ["55000"; 2]);
+    assert_eq!(client.row(&added("old")).await, "4");
 }
 
 #[tokio::test]

@@ -98,6 +98,7 @@ mod subscriptions;
 mod temporary;
 mod transactions;
 mod types;
+mod undrop;
 mod unique_keys;
 mod unwell;
 #[cfg(target_os = "linux")]

@@ -7,7 +7,7 @@ use crate::{
     users::log_in,
 };
 
-async fn as_of_now(client: &Client) -> String {
+pub async fn as_of_now(client: &Client) -> String {
     format!("FOR SYSTEM_TIME AS OF '{}'", client.row("SELECT now()").await)
 }
 
@@ -57,13 +57,14 @@ async fn a_table_reads_with_the_rows_and_columns_that_it_had() {
 }
 
 #[tokio::test]
-async fn a_clone_is_of_its_transactions_snapshot_if_that_has_read_rows() {
+async fn a_clone_is_of_its_transactions_snapshot() {
     let cluster = Cluster::start(2).await;
     let (client, writer) = (cluster.connect(1).await, cluster.connect(2).await);
     client.run("CREATE TABLE t (id serial PRIMARY KEY, v int); INSERT INTO t (v) VALUES (1)").await;
     client.run("BEGIN; CREATE TABLE c CLONE t").await;
     writer.run("INSERT INTO t (v) VALUES (2)").await;
-    client.run("COMMIT; INSERT INTO c (v) VALUES (3)").await;
+    assert_eq!(client.state("COMMIT").await, "40001");
+    client.run("BEGIN; CREATE TABLE c CLONE t; COMMIT; INSERT INTO c (v) VALUES (3)").await;
     assert_eq!(client.rows("SELECT * FROM c ORDER BY 1").await, ["1|1", "2|2", "3|3"]);
 
     client.run("BEGIN; CREATE TABLE d CLONE t").await;
@@ -200,13 +201,17 @@ async fn history_gives_way_on_a_filling_disk_even_under_an_open_transaction() {
     client.run("DROP TABLE small").await;
     let then = as_of_now(&client).await;
     client.run("DROP TABLE large").await;
-    reader.run("BEGIN; SELECT count(*) FROM shardline.past_states").await;
+    let undoer = cluster.connect(3).await;
+    for open in [&reader, &undoer] {
+        open.run("BEGIN; SELECT count(*) FROM shardline.past_states").await;
+    }
     leave_free(1);
     let kept = async || client.rows("SELECT name FROM shardline.past_states").await;
     eventually("the large table is given up", async || kept().await == ["small"]).await;
     let files = || cluster.nodes().iter().enumerate().map(|(at, _)| cluster.segments(at + 1).len()).sum::<usize>();
     eventually("its files go", async || files() == 3).await;
     assert_eq!(reader.state(&format!("SELECT max(md5) FROM large {then}")).await, "55000");
+    assert_eq!(undoer.state("UNDROP TABLE large; SELECT max(md5) FROM large").await, "55000");
     client.run("UNDROP TABLE small").await;
     assert_eq!(client.row("SELECT k FROM small").await, "2");
 }

@@ -240,6 +240,12 @@ pub enum Premise {
     NoViewQuotes(Vec<String>),
     /// As `NoViewQuotes`, and no default, check or policy has come to contain one.
     NothingQuotes(Vec<String>),
+    /// An UNDROP would still give this past state, with the same rights: nobody has used its name or brought its table back.
+    StillDropped(TableId),
+    /// No UNDROP has brought back what this role owns or has a grant on.
+    NothingBroughtBack(model::role::RoleId),
+    /// If the table has been written to, whoever could read it still can: no role has changed, nor a grant on its schema.
+    ReadableLater(TableId),
 }
 
 /// One step in moving or repairing replicas.

@@ -33,6 +33,12 @@ impl Catalog {
         Ok(began.filter(|it| it.version <= version).map(|it| it.micros))
     }
 
+    /// Whether the segment is a past state's, or that of an uncommitted clone of one. The state may have been given up.
+    pub fn is_of_past_state(&self, segment: &Segment) -> bool {
+        let read = self.node.follower.mirror.lock().is_of_past_state(segment);
+        read()
+    }
+
     /// The listings that name the segment's file in its shard now, one for each table that shares it.
     pub fn listings_of(&self, segment: &Segment) -> Vec<Segment> {
         let read = self.node.follower.mirror.lock().listings_of(segment.id, segment.shard);

@@ -229,7 +229,10 @@ impl Run {
             if let Logical::Scan { source: logical::Source::Changes(table, changes), .. } = logical
                 && !matches!(changes.rows, model::plan::ChangedRows::Own(_))
             {
-                pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes)).await?);
+                let snapshot = &self.view.snapshot;
+                let is_by_bookmark =
+                    changes.after < snapshot.version() && snapshot.bookmarks().any(|(_, mark)| mark == changes.after);
+                pins.push(Box::pin(self.scope.node.shards.pin_changes(table, *changes, is_by_bookmark)).await?);
                 pins.push(Box::pin(self.scope.node.catalog.hold_earlier(changes.through)).await?);
             }
             unvisited.extend(logical.inputs());

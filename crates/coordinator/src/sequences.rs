@@ -43,8 +43,12 @@ impl NewCounters {
         self.made.iter().map(|(&id, (origin, counter))| Change::of_counter(*origin, id, *counter.lock()))
     }
 
-    pub fn inherit(&mut self, counter: CounterId, count: Counter) {
+    pub fn start_at(&mut self, counter: CounterId, count: Counter) {
         self.made.get(&counter).into_iter().for_each(|(_, own)| *own.lock() = count);
+    }
+
+    pub fn inherit(&mut self, counter: CounterId, count: Counter) {
+        self.start_at(counter, count);
         self.inherited.insert(counter, count);
     }
 

@@ -521,9 +521,8 @@ impl Transaction {
         let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
         let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
         changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
-        if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
-            changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));
-        }
+        let has_used_rows = !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone();
+        changes.extend(crate::clones::premises(&self.changes, pin.snapshot(), self.stands_alone() && !has_used_rows));
         let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
         let deleting = self.writes.iter().filter(|(_, it)| it.deleted_rows() > 0 && version >= ClusterVersion::V4);
         deleting.for_each(|(table, _)| self.claims.queue_for(table.id));

@@ -1,8 +1,10 @@
 //! The earlier states of tables that the cluster keeps.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
-use crate::{FullName, TableId};
+use crate::{Counter, FullName, Properties, Table, TableId, acl::Acl};
 
 /// The rows that a table had for a while. They are a clone that no statement can name, and that nothing writes to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +26,34 @@ pub enum Ending {
     Truncate,
     Alter,
     Write,
+}
+
+/// What is known of a past state beside its rows and its definition. Most have none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PastNotes {
+    /// A drop has ended it, but a later drop of its table or of its name is not kept. So no UNDROP may give it.
+    pub is_superseded: bool,
+    /// Its table has become a partition since, and a DETACH numbers the columns anew.
+    pub is_before_attach: bool,
+    /// These two went with the table at its drop. The sequences are the named ones that it owned or drew from.
+    pub partitions: Vec<KeptPartition>,
+    pub sequences: Vec<(Table, Counter)>,
+}
+
+/// What a partition does not have from its parent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeptPartition {
+    pub name: FullName,
+    /// Empty if it has them in its parent's order.
+    pub columns: Vec<String>,
+    pub properties: Properties,
+}
+
+impl PastNotes {
+    pub fn acls_mut(&mut self) -> impl Iterator<Item = &mut Option<Arc<Acl>>> {
+        let of_sequences = self.sequences.iter_mut().map(|(sequence, _)| &mut sequence.properties.acl);
+        self.partitions.iter_mut().map(|it| &mut it.properties.acl).chain(of_sequences)
+    }
 }
 
 impl PastState {

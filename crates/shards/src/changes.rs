@@ -42,7 +42,8 @@ struct Reader {
 
 impl Shards {
     /// Fails unless the changes are known. They then stay so for as long as the pin is held.
-    pub async fn pin_changes(&self, table: &Table, changes: Changes) -> Result<Pin> {
+    /// A client that reads by a bookmark knows the table only by its name.
+    pub async fn pin_changes(&self, table: &Table, changes: Changes, is_by_bookmark: bool) -> Result<Pin> {
         let unknown = |state, reason: &str| {
             let error = Error::new(state, format!("the changes of table \"{}\" are not known", table.full_name()));
             error.with_detail(reason).with_hint("Read the whole table instead, and set the mark again.")
@@ -53,6 +54,8 @@ impl Shards {
         })?;
         let reason = if before.snapshot().table_by_id(table.id).is_none() {
             "It was created or rewritten after the mark."
+        } else if is_by_bookmark && !before.snapshot().is_start_for(table) {
+            "It was published, or took the name of another table, after the mark."
         } else if self.0.catalog.at(changes.through).await?.size(table.id).truncated > changes.after {
             "It was truncated after the mark."
         } else {

@@ -108,7 +108,7 @@ impl Shards {
             return error;
         }
         let latest = self.0.catalog.latest();
-        if latest.was_past(segment.table) {
+        if self.0.catalog.is_of_past_state(segment) {
             return Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the past state of the table is no longer kept")
                 .with_detail("Its files were given up for their room, or are lost.");
         }

@@ -199,7 +199,9 @@ fn spent(latest: &Snapshot, states: &[PastState], kept_for: Duration, lost: &BTr
     let oldest = catalog::now_micros().saturating_sub(kept_for.as_micros().try_into().unwrap_or(i64::MAX));
     let dropped = BTreeSet::from_iter(states.iter().filter(|it| it.ended_by == Ending::Drop).map(|it| it.origin));
     let is_spent = |state: &PastState| {
-        let has_table = dropped.contains(&state.origin) || latest.table_by_origin(state.origin).is_some();
+        let has_table = dropped.contains(&state.origin)
+            || latest.table_by_origin(state.origin).is_some()
+            || latest.view_by_id(state.origin).is_some();
         state.until < oldest || lost.contains(&state.id) || !has_table
     };
     let (spent, left): (Vec<_>, Vec<_>) = states.iter().cloned().partition(is_spent);

@@ -51,10 +51,18 @@ fn an_open_transaction_reads_replicas_that_were_made_after_a_split() {
     });
 }
 
+/// The first half of the seeds run without history. The others run with it, and PURGE ends each past state.
+fn with_or_without_history(seed: u64, of: u64, root: &std::path::Path) -> (Cluster, bool) {
+    match seed.checked_sub(of / 2) {
+        None => (Cluster::found_without_history(seed, root, 3), false),
+        Some(seed) => (Cluster::found(seed, root, 3), true),
+    }
+}
+
 #[test]
 fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found_without_history(seed, root, 3);
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let (mut cluster, has_history) = with_or_without_history(seed, 2, root);
         cluster.execute(1, "CREATE TABLE seen (n int)").unwrap();
         cluster.holds_commits.send_replace(true);
         cluster.submit(1, "BEGIN; SELECT * FROM seen; COMMIT");
@@ -62,6 +70,9 @@ fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
         cluster.execute(1, "CREATE TABLE unseen AS SELECT n FROM generate_series(1, 1000) n").unwrap();
         assert!(cluster.segment_files(1) > 0);
         cluster.execute(1, "DROP TABLE unseen").unwrap();
+        if has_history {
+            cluster.execute(1, "PURGE TABLE unseen").unwrap();
+        }
         cluster.run_for(SETTLED);
         assert_eq!(cluster.segment_files(1), 0);
         cluster.holds_commits.send_replace(false);
@@ -72,14 +83,17 @@ fn an_open_transaction_keeps_no_file_that_it_cannot_see() {
 
 #[test]
 fn each_open_transaction_reads_its_rows_after_the_files_between_them_have_gone() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found_without_history(seed, root, 3);
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, has_history) = with_or_without_history(seed, 4, root);
         cluster.execute(1, "CREATE TABLE t (n int)").unwrap();
         let (go_on, outcomes) = (tokio::sync::watch::Sender::new(false), Arc::new(std::sync::Mutex::new(Vec::new())));
         let mut files_each = 0;
         for round in 1..=5 {
             let rows = 1000 * round;
             cluster.execute(1, &format!("TRUNCATE t; INSERT INTO t SELECT generate_series(1, {rows})")).unwrap();
+            if has_history {
+                cluster.execute(1, "PURGE TABLE t").unwrap();
+            }
             files_each = cluster.segment_files(1) / round;
             let (mut may_go_on, outcomes) = (go_on.subscribe(), outcomes.clone());
             if round % 2 == 0 {

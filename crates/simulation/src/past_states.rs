@@ -42,7 +42,7 @@ struct Story {
 
 #[test]
 fn every_kept_state_reads_exactly_whatever_happens() {
-    Runner::new(0..6).expect_no_failure(tell);
+    Runner::new(0..12).expect_no_failure(tell);
 }
 
 fn tell(seed: u64, root: &Path) {
@@ -277,6 +277,37 @@ fn a_lost_file_of_a_past_state_holds_up_no_drain_and_is_no_damage() {
         cluster.run_for(SETTLED);
         assert_eq!(cluster.execute(1, "SELECT count(*) FROM shardline.shards WHERE node = 'n4'").unwrap(), [[Value::Int(0)]]);
         assert_eq!(cluster.execute(1, "UNDROP TABLE t").unwrap_err().state, SqlState::UNDEFINED_TABLE);
+    });
+}
+
+#[test]
+fn an_older_table_does_not_stand_in_for_one_that_was_given_up() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        // The first has no file to lose.
+        for text in ["CREATE TABLE t (n int)", "CREATE OR REPLACE TABLE t AS SELECT 1 AS n", "DROP TABLE t"] {
+            cluster.execute(1, text).unwrap();
+        }
+        cluster.machines().into_iter().for_each(|machine| cluster.lose_segment_files(machine));
+        cluster.run_for(Duration::from_secs(600));
+        assert_eq!(cluster.execute(1, "SELECT rows FROM shardline.past_states").unwrap(), [[Value::Int(0)]]);
+        assert_eq!(cluster.execute(1, "UNDROP TABLE t").unwrap_err().state, SqlState::UNDEFINED_TABLE);
+    });
+}
+
+#[test]
+fn an_attached_table_keeps_its_history() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        let attach = "ALTER TABLE parent ATTACH PARTITION t DEFAULT";
+        let parent = "CREATE TABLE parent (n int) PARTITION BY LIST (n)";
+        for text in [parent, "CREATE TABLE t AS SELECT 1 AS n", "TRUNCATE t", attach] {
+            cluster.execute(1, text).unwrap();
+        }
+        cluster.run_for(SETTLED);
+        cluster.execute(1, "ALTER TABLE parent DETACH PARTITION t").unwrap();
+        let kept = cluster.execute(1, "SELECT rows FROM shardline.past_states WHERE name = 't'").unwrap();
+        assert_eq!(kept, [[Value::Int(1)]]);
     });
 }
 

@@ -140,6 +140,15 @@ pub trait Schema {
         Vec::new()
     }
 
+    fn past_notes(&self, _state: TableId) -> Option<Arc<model::history::PastNotes>> {
+        None
+    }
+
+    /// Whether the statement's transaction has dropped a table or a partition under this name.
+    fn has_dropped(&self, _name: &FullName) -> bool {
+        false
+    }
+
     /// The hidden table that has the rows of this past state, and the definition that they had.
     fn past_tables(&self, _state: TableId) -> Option<(Arc<Table>, Arc<Table>)> {
         None

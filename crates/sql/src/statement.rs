@@ -147,13 +147,15 @@ pub enum Statement {
 /// CLONE, or UNDROP.
 #[derive(Clone, Debug)]
 pub struct Cloning {
-    pub tag: &'static str,
     /// It may be the hidden table of a past state.
     pub source: Arc<Table>,
     /// It has no id yet. One that is brought back has its old origin.
     pub table: Table,
     /// The clone is of a time, and so not of whatever rows the source has at the commit.
     pub must_not_change: bool,
+    /// These two come back with a dropped table. Each sequence has its old origin, and goes on from the count.
+    pub sequences: Vec<(Table, model::Counter)>,
+    pub partitions: Vec<Arc<View>>,
 }
 
 /// In `users`, None is everybody.

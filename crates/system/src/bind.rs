@@ -259,6 +259,14 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.past_states()
     }
 
+    fn past_notes(&self, state: TableId) -> Option<Arc<model::history::PastNotes>> {
+        self.facts.view.snapshot.past_notes(state)
+    }
+
+    fn has_dropped(&self, name: &FullName) -> bool {
+        self.facts.view.snapshot.has_dropped(name)
+    }
+
     fn past_tables(&self, state: TableId) -> Option<(Arc<Table>, Arc<Table>)> {
         let (snapshot, latest) = (&self.facts.view.snapshot, &self.authority.latest);
         let (stored, mut definition) = snapshot.table_by_id(state).zip(snapshot.past_definition(state))?;

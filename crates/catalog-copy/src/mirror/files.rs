@@ -122,6 +122,17 @@ impl Mirror {
         }
     }
 
+    /// Gives the way to ask whether the segment is a past state's, or that of an uncommitted clone of one.
+    pub fn is_of_past_state(&self, &Segment { table, id, .. }: &Segment) -> impl FnOnce() -> bool + use<> {
+        let store = self.store.clone();
+        move || {
+            let rows = store.rows();
+            let listing = Vec::from_iter(indexed(&rows, id).map(|(_, table, _)| table));
+            let owners = if listing.contains(&table) { vec![table] } else { [listing, vec![table]].concat() };
+            owners.into_iter().any(|table| or_stop(history::has_been_past(&*rows, table)))
+        }
+    }
+
     /// The segments that only older snapshots read, each with this node's replica that should have its file.
     pub fn replaced(&mut self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
         let (me, store, gc_watermark) = (self.me, self.store.clone(), self.records.gc_watermark);

@@ -1,12 +1,9 @@
 use std::sync::Arc;
 
-use catalog_state::state::{
-    history,
-    objects::{Kind, ObjectKey},
-};
+use catalog_state::state::objects::{Kind, ObjectKey};
 use model::{
-    Table, TableId,
-    history::{Ending, PastState},
+    FullName, Table, TableId,
+    history::{Ending, PastNotes, PastState},
 };
 
 use super::Snapshot;
@@ -26,14 +23,28 @@ impl Snapshot {
         self.all(Kind::Past).next().is_some()
     }
 
-    /// Whether the table holds a past state, or has done so since the GC watermark.
-    pub fn was_past(&self, table: TableId) -> bool {
-        self.read_rows(|rows| history::has_been_past(rows, table))
-    }
-
     /// How the table was defined at the end of this state.
     pub fn past_definition(&self, state: TableId) -> Option<Arc<Table>> {
         self.read(|objects| objects.get(&ObjectKey::PastDefinition(state)))?.into_table()
+    }
+
+    pub fn past_notes(&self, state: TableId) -> Option<Arc<PastNotes>> {
+        self.read(|objects| objects.past_notes(state))
+    }
+
+    /// Whether its transaction has dropped a table or a partition under this name.
+    pub fn has_dropped(&self, name: &FullName) -> bool {
+        self.drops.has(name, &self.overlay)
+    }
+
+    /// Whether a reader who asks for `table` by its name now could have got its rows, and no other table's, at this version.
+    pub fn is_start_for(&self, table: &Table) -> bool {
+        let name = table.full_name();
+        let named = self.read(|objects| objects.table_id(&ObjectKey::TableName(name.clone())));
+        named.map_or_else(|| self.view(&name).is_none(), |id| id == table.id)
+            && self
+                .table_by_id(table.id)
+                .is_some_and(|it| !self.is_hidden(&ObjectKey::staged_relation(&it.full_name())))
     }
 
     /// The last definition of a dropped table that is kept. `REASSIGN OWNED` and `DROP OWNED` still change its rights.

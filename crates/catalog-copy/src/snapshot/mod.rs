@@ -57,6 +57,7 @@ pub struct Snapshot {
     changed_locations: Option<Vec<Arc<DeclaredLocation>>>,
     changed_groups: Option<Arc<catalog_state::ResourceGroups>>,
     uncommitted: BTreeMap<TableId, Uncommitted>,
+    drops: catalog_state::state::dropped::Drops,
 }
 
 /// What an open transaction has done to one table's rows.

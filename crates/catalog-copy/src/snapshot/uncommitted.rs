@@ -5,6 +5,7 @@ use catalog_state::{
     change::{name_taken, no_such_schema, no_such_view, schema_taken, table_dropped},
     segment::ManifestId,
     state::{
+        dropped::Drops,
         objects::{Object, ObjectKey},
         stages::being_restored,
     },
@@ -29,6 +30,9 @@ impl Snapshot {
     }
 
     fn overlay(&mut self, change: &Change) -> Result<()> {
+        if matches!(change, Change::DropTable(_) | Change::DropView(_)) {
+            self.drops.append(self.read(|objects| Drops::of(change, &objects)));
+        }
         match change {
             Change::Stage(stage) => self.stage = Some(*stage),
             Change::TemporarySchema(owner) => {

@@ -4,7 +4,7 @@
 
 use std::io;
 
-use model::{Counter, CounterId, Distribution, Error, Table, TableId, Version};
+use model::{CounterId, Distribution, Error, Table, TableId, Version};
 
 use super::{
     Fault,
@@ -14,7 +14,12 @@ use super::{
     objects::{self, NEWEST, Object, ObjectKey, Overlay},
     rows::Rows,
 };
-use crate::{Change, Size, change::conflict, records::Records, segment::ManifestId};
+use crate::{
+    Change, Size,
+    change::conflict,
+    records::{Key, Records},
+    segment::ManifestId,
+};
 
 /// For `Change::Clone`.
 pub(super) fn check(rows: &Rows, draft: &Overlay, source: &Table, clone: &Table) -> Result<(), Fault> {
@@ -54,6 +59,22 @@ pub(super) fn share_rows(
     inlined::copy(rows, draft, (source.id, clone), is_replicated)
 }
 
+/// `Premise::ReadableLater`. The grants and policies of the table itself are part of its definition.
+pub(super) fn check_readable_later(rows: &Rows, source: TableId, since: Version) -> Result<(), Fault> {
+    let unchanged = Overlay::default();
+    let (now, then) = (unchanged.over(rows, NEWEST), unchanged.over(rows, since));
+    let Some(table) = now.table(source)? else { return Ok(()) };
+    let has_role_changed =
+        || super::ended::seen_at(rows, since).map(|ended| ended.keys().any(|key| matches!(key, Key::User(_))));
+    if now.written(source)? > since
+        && (now.acl(Some(&table.schema))? != then.acl(Some(&table.schema))? || has_role_changed()?)
+    {
+        let message = format!("table \"{}\" was written to, and rights have changed, since it was cloned", table.name);
+        return Err(conflict(&message).into());
+    }
+    Ok(())
+}
+
 pub(super) fn share_statistics(rows: &Rows, draft: &mut Overlay, source: TableId, clone: TableId) -> io::Result<()> {
     if let Some(statistics) = objects::statistics(rows, source)? {
         draft.put(ObjectKey::Statistics(clone), Object::Statistics(statistics));
@@ -65,12 +86,7 @@ pub(super) fn share_statistics(rows: &Rows, draft: &mut Overlay, source: TableId
 pub(super) fn counts(rows: &Rows, source: &Table, clone: &Table) -> io::Result<Vec<(CounterId, Change)>> {
     let mut changes = Vec::new();
     for (own, theirs) in clone.counters_beside(source) {
-        let counter = match Overlay::default().over(rows, NEWEST).get(&ObjectKey::Counter(theirs))? {
-            Some(Object::Count(drawn)) => Counter::plain(drawn),
-            Some(Object::Counter(counter)) => counter,
-            _ => Counter::default(),
-        };
-        changes.push((own, Change::of_counter(clone.origin, own, counter)));
+        changes.push((own, Change::of_counter(clone.origin, own, super::counters::count(rows, theirs)?)));
     }
     Ok(changes)
 }

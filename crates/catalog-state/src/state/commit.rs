@@ -11,6 +11,7 @@ use model::{
 use super::{
     Changes, Fault, clones, counters, definitions, derived,
     draft::Draft,
+    dropped::Drops,
     feed::too_old,
     inlined,
     log::{self, Logged},
@@ -57,6 +58,7 @@ pub(super) struct Commit<'a> {
     cleared: BTreeSet<TableId>,
     /// The draft does not show these if it has made others of their names.
     pub dropped_views: BTreeSet<FullName>,
+    pub drops: Drops,
     /// A compaction, a cut or a flush, which leaves the rows as they are.
     is_upkeep: bool,
     /// Then the rows of what it adds need not equal those that are listed for what it removes.
@@ -100,6 +102,7 @@ impl<'base> Commit<'base> {
             named,
             cleared,
             dropped_views,
+            drops: Drops::default(),
             is_upkeep: false,
             replaces_part: false,
             last_table: None,
@@ -150,6 +153,7 @@ impl<'base> Commit<'base> {
         if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {
             super::last_seen::before(&change, rows, &mut self.draft.objects)?;
         }
+        self.drops.append(Drops::of(&change, &self.objects(rows))?);
         match change {
             Change::CreateSchema(name) => definitions::create_schema(rows, &mut self.draft.objects, name)?,
             Change::DropSchema(name) => definitions::drop_schema(rows, &mut self.draft.objects, name)?,

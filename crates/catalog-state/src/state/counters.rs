@@ -36,6 +36,14 @@ impl State {
     }
 }
 
+pub(super) fn count(rows: &Rows, counter: CounterId) -> io::Result<Counter> {
+    Ok(match Overlay::default().over(rows, NEWEST).get(&ObjectKey::Counter(counter))? {
+        Some(Object::Count(drawn)) => Counter::plain(drawn),
+        Some(Object::Counter(counter)) => counter,
+        _ => Counter::default(),
+    })
+}
+
 pub(super) fn set(rows: &Rows, draft: &mut Overlay, change: &Change) -> io::Result<()> {
     let (origin, counter, object) = match *change {
         Change::CreateCounter { origin, counter, drawn } => (origin, counter, Object::Count(drawn)),

@@ -75,7 +75,16 @@ pub(super) fn is_dropped(rows: &Rows, table: TableId) -> io::Result<bool> {
 /// For any table that is dropped.
 pub(super) fn forget(rows: &Rows, draft: &mut Overlay, table: &Table) -> io::Result<()> {
     use ObjectKey as K;
-    let keys = [K::Churn, K::Freshness, K::Definition, K::Recipe, K::PartitionEvents, K::Past, K::PastDefinition];
+    let keys = [
+        K::Churn,
+        K::Freshness,
+        K::Definition,
+        K::Recipe,
+        K::PartitionEvents,
+        K::Past,
+        K::PastDefinition,
+        K::PastNotes,
+    ];
     for key in keys.map(|key| key(table.id)) {
         if draft.over(rows, NEWEST).get(&key)?.is_some() {
             draft.remove(key);

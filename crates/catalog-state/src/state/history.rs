@@ -216,12 +216,12 @@ fn ending(rows: &Rows, commit: &Commit, id: TableId, is_due: bool) -> io::Result
 }
 
 /// What can be computed again has none, nor has what ends with a session.
-fn has_history(table: &Table) -> bool {
+pub(super) fn has_history(table: &Table) -> bool {
     let Table { schema, properties, .. } = table;
     properties.is_of_table() && properties.materialized.is_none() && schema != DERIVED_SCHEMA && !is_temporary(schema)
 }
 
-fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl {
+pub(super) fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl {
     let mut acl = acl.clone();
     match heir {
         Some(heir) if acl.owner == role => acl.hand_to(heir),
@@ -243,6 +243,7 @@ impl State {
     fn disown(&mut self, rows: &mut Rows, (role, heir): Disowned) -> io::Result<()> {
         let states = Overlay::default().over(rows, NEWEST).past_states()?;
         for state in states.iter().filter(|state| state.ended_by == Ending::Drop) {
+            self.disown_notes(rows, state.id, (role, heir))?;
             let (mut draft, key) = (Draft::default(), ObjectKey::PastDefinition(state.id));
             let Some(mut table) = draft.objects.over(rows, NEWEST).get(&key)?.and_then(Object::into_table) else {
                 continue;

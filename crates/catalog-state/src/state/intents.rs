@@ -69,12 +69,16 @@ impl State {
             Ok(usage) => {
                 self.ledger.usage = usage;
                 let (history, start_over) = (super::history::Plan::of(rows, &check)?, check.start_over());
+                let last_table = model::TableId(self.ledger.last_table);
                 self.follow_plan(rows, &history)?;
                 let mut commit = start_over(&self.records);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
                 let write =
                     |rows: &mut Rows, edit| manifests::edit(rows, edit, version).map(|added| *listings += added);
                 Fault::sort(commit.add_all(rows, changes, write))?.map_err(io::Error::other)?;
+                if self.cluster_version() >= model::ClusterVersion::V10 {
+                    super::dropped::record(rows, &mut commit, last_table)?;
+                }
                 let draft = commit.draft;
                 history.record(rows, version)?;
                 self.publish(rows, draft)?;

@@ -10,6 +10,7 @@ mod definitions;
 mod dependencies;
 mod derived;
 mod draft;
+pub mod dropped;
 pub mod ended;
 mod fault;
 pub mod feed;

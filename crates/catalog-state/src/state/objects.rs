@@ -67,9 +67,10 @@ pub enum ObjectKey {
     Subscription(String),
     /// That of the subscription of this name.
     Position(String),
-    /// These two are of a table that holds a past state of another.
+    /// These are of a table that holds a past state of another.
     Past(TableId),
     PastDefinition(TableId),
+    PastNotes(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +100,7 @@ pub enum Object {
     Subscription(Arc<crate::subscription::Subscription>),
     Position(crate::subscription::Lsn),
     Past(model::history::PastState),
+    PastNotes(Arc<model::history::PastNotes>),
 }
 
 /// From this version on, the key has this object, or none.
@@ -137,6 +139,7 @@ pub enum Kind {
     Position = 81,
     Past = 72,
     PastDefinition = 73,
+    PastNotes = 79,
 }
 
 impl ObjectKey {
@@ -155,6 +158,7 @@ impl ObjectKey {
             Self::WithConstants(id) => with_id(Kind::WithConstants, id),
             Self::Past(id) => with_id(Kind::Past, id),
             Self::PastDefinition(id) => with_id(Kind::PastDefinition, id),
+            Self::PastNotes(id) => with_id(Kind::PastNotes, id),
             Self::ViewId(id) => with_id(Kind::ViewId, id),
             Self::Reference(reference, view) => {
                 [reference_prefix(reference), with_names(Kind::View, &[&view.schema, &view.name])].concat()

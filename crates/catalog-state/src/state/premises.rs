@@ -23,6 +23,9 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             return Err(conflict(&format!("{} was written to by another statement", table(*id)?)).into());
         }
         Premise::NotWritten(_) => return Ok(()),
+        Premise::StillDropped(state) => return super::dropped::check_still_dropped(rows, *state, since),
+        Premise::NothingBroughtBack(role) => return super::dropped::check_nothing_brought_back(rows, *role, since),
+        Premise::ReadableLater(id) => return super::clones::check_readable_later(rows, *id, since),
         Premise::NotTruncated(id) => ObjectKey::Size(*id),
         Premise::NotRenamed(id) => ObjectKey::Table(*id),
         Premise::SameView(name) => ObjectKey::View(name.clone()),
@@ -62,6 +65,9 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         (Premise::SameSchema(name), _) => format!("schema \"{name}\" was dropped or made anew"),
         (
             Premise::SameColumns(_)
+            | Premise::StillDropped(_)
+            | Premise::NothingBroughtBack(_)
+            | Premise::ReadableLater(_)
             | Premise::SameReaders(_)
             | Premise::NotDropped(_)
             | Premise::SameUsers(_)

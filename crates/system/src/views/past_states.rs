@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use model::{
-    Right, Type, Value,
+    FullName, Properties, Right, Type, Value,
     history::{Ending, PastState},
 };
 use sql::SystemTable;
@@ -15,30 +15,35 @@ use super::{
 
 impl Facts<'_> {
     /// Each row has the name by which its table is known now, or was at its drop. A role sees those of the tables that it
-    /// may read in full, and of the dropped ones that it owned.
+    /// may read in full, and of the dropped and the attached ones that it owns.
     pub fn past_states(&self) -> SystemTable {
         let snapshot = &self.view.snapshot;
         let states = snapshot.past_states();
         let drops = states.iter().filter(|it| it.ended_by == Ending::Drop);
         let last_states = BTreeMap::from_iter(drops.map(|it| (it.origin, it.id)));
+        let owns = |it: &Properties| self.actor.role.right >= Right::Write || self.actor.owns(&it.acl());
+        let values = |state: &PastState, name: FullName, is_dropped| {
+            [
+                text(&name.schema),
+                text(&name.name),
+                Value::Int(state.from),
+                Value::Int(state.until),
+                text(state.ended_by.name()),
+                Value::Boolean(is_dropped),
+                Value::Int(snapshot.rows(state.id) as i64),
+                Value::Int(snapshot.bytes(state.id) as i64),
+            ]
+        };
         let row = |state: &PastState| {
             let present = snapshot.table_by_origin(state.origin);
+            if let Some(partition) = present.is_none().then(|| snapshot.view_by_id(state.origin)).flatten() {
+                return owns(&partition.properties).then(|| values(state, partition.name.clone(), false));
+            }
             let is_dropped = present.is_none();
             let today = present.or_else(|| snapshot.past_definition(*last_states.get(&state.origin)?))?;
-            let is_own = self.actor.role.right >= Right::Write || self.actor.owns(&today.properties.acl());
             let reads_all = self.actor.role.right >= Right::Read && !today.restricts(self.actor);
-            (is_own || !is_dropped && (reads_all || self.may_read(&today))).then(|| {
-                [
-                    text(&today.schema),
-                    text(&today.name),
-                    Value::Int(state.from),
-                    Value::Int(state.until),
-                    text(state.ended_by.name()),
-                    Value::Boolean(is_dropped),
-                    Value::Int(snapshot.rows(state.id) as i64),
-                    Value::Int(snapshot.bytes(state.id) as i64),
-                ]
-            })
+            let is_shown = owns(&today.properties) || !is_dropped && (reads_all || self.may_read(&today));
+            is_shown.then(|| values(state, today.full_name(), is_dropped))
         };
         let columns = [
             ("schema", Type::Text),

@@ -1,11 +1,9 @@
-//! CLONE, UNDROP and PURGE.
+//! CLONE and PURGE.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
 use model::{
-    Error, FullName, Properties, Result, Right, Sequence, SqlState, Table, TableId, UniqueKey,
-    acl::Privileges,
-    role::{EVERYBODY, RoleId},
+    Error, FullName, Properties, Result, Right, Sequence, SqlState, Table, TableId, UniqueKey, acl::Privileges,
 };
 
 use super::{DefinitionBinder, fail, refuse};
@@ -31,13 +29,8 @@ impl DefinitionBinder<'_, '_> {
                     return Ok(Statement::Steps { tag: "CREATE TABLE", steps: Vec::new() });
                 }
                 let table = self.defined_like(&then.definition, name, TableId::default())?;
-                let must_not_change = time.is_some();
-                Ok(Statement::Clone(Box::new(Cloning {
-                    tag: "CREATE TABLE",
-                    source: then.stored,
-                    table,
-                    must_not_change,
-                })))
+                let (source, must_not_change, sequences, partitions) = (then.stored, time.is_some(), vec![], vec![]);
+                Ok(Statement::Clone(Box::new(Cloning { source, table, must_not_change, sequences, partitions })))
             }
             HistoryCommand::Undrop(name) => self.undrop(name),
             HistoryCommand::Purge(names) => {
@@ -74,44 +67,9 @@ impl DefinitionBinder<'_, '_> {
         Ok(Then { stored: table.clone(), definition: table.clone(), today: table })
     }
 
-    fn undrop(&mut self, name: &Name) -> Result<Statement> {
-        let dropped = self.resolver().dropped_tables(name, &self.schema.past_states())?;
-        let Some(last) = dropped.first() else {
-            let message = format!("no dropped table \"{name}\" is kept");
-            return Err(Error::new(SqlState::UNDEFINED_TABLE, message).with_hint("See shardline.past_states."));
-        };
-        let Then { stored, definition, .. } = self.resolver().state_of_dropped(last, last)?;
-        self.resolver().check_schema(&definition.schema)?;
-        if self.resolver().find(&last.name).is_some() {
-            return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists", last.name))
-                .with_hint("Rename it first."));
-        }
-        self.queries.note_whole_read(&definition);
-        let mut table = self.defined_like(&definition, last.name.clone(), definition.origin)?;
-        // Roles may have been dropped since. If its owner has, it belongs to whoever brings it back, and has no grants.
-        let exists = |role: RoleId| role == EVERYBODY || self.schema.roles().is_none_or(|all| all.get(role).is_some());
-        if definition.properties.acl.as_ref().is_none_or(|acl| exists(acl.owner)) {
-            table.properties.acl.clone_from(&definition.properties.acl);
-            if let Some(acl) = &mut table.properties.acl {
-                Arc::make_mut(acl).retain(|it| exists(it.grantee) && exists(it.grantor));
-            }
-        } else {
-            self.resolver().check_unrestricted(&definition, "bringing back")?;
-        }
-        table.properties.row_security.clone_from(&definition.properties.row_security);
-        if let Some(security) = &mut table.properties.row_security {
-            Arc::make_mut(security).policies.retain(|_, policy| {
-                policy.roles.retain(|&role| exists(role));
-                !policy.roles.is_empty()
-            });
-        }
-        self.record_needs(&mut table);
-        Ok(Statement::Clone(Box::new(Cloning { tag: "UNDROP TABLE", source: stored, table, must_not_change: false })))
-    }
-
     /// A new table that reads the segments of `source` as that does. It has no foreign keys, policies or partitions.
-    /// If it has the same origin, its keys, hints and sequences have their old names.
-    fn defined_like(&mut self, source: &Table, name: FullName, origin: TableId) -> Result<Table> {
+    /// If it has the same origin, its keys, hints and sequences have their old names, where those are still free.
+    pub fn defined_like(&mut self, source: &Table, name: FullName, origin: TableId) -> Result<Table> {
         let theirs = source.properties.clone();
         let Properties { comments, defaults, checks, hidden, cluster_by, drawn_from, in_c, missing_values, .. } =
             theirs;
@@ -137,21 +95,22 @@ impl DefinitionBinder<'_, '_> {
                 table.properties.defaults.remove(at);
             }
         }
-        let old_name = |name: &String| (origin == source.origin).then(|| name.clone());
+        let old_name = |binder: &Self, table: &Table, name: &String| {
+            (origin == source.origin).then(|| binder.index_name(table, Some(name.clone()), &[], "").ok()).flatten()
+        };
         for (&at, sequence) in &source.properties.sequences {
             let (sequence, name) =
-                (Sequence { counter: None, ..sequence.clone() }, old_name(&source.sequence_name(at)));
+                (Sequence { counter: None, ..sequence.clone() }, old_name(self, &table, &source.sequence_name(at)));
             self.add_sequence(&mut table, at, &SequenceDefinition { sequence, name })?;
         }
         for (name, &UniqueKey { kind, ref columns, nulls_distinct, is_enforced, .. }) in &source.properties.keys {
             let columns = columns.iter().map(|&at| source.columns[at].name.clone()).collect();
-            self.add_key(
-                &mut table,
-                &KeyDefinition { name: old_name(name), kind, columns, nulls_distinct, is_enforced },
-            )?;
+            let name = old_name(self, &table, name);
+            self.add_key(&mut table, &KeyDefinition { name, kind, columns, nulls_distinct, is_enforced })?;
         }
         for (name, hint) in &source.properties.indexes {
-            self.add_index(&mut table, old_name(name), hint.clone())?;
+            let name = old_name(self, &table, name);
+            self.add_index(&mut table, name, hint.clone())?;
         }
         self.record_needs(&mut table);
         let mut create =
@@ -165,11 +124,11 @@ impl DefinitionBinder<'_, '_> {
     }
 
     /// The origins of the table with this name, and of the dropped ones that had it and were the role's own.
-    /// A partition's rows are in the past states of its parent.
+    /// A partition's rows are in the past states of its parent, and in its own from before its ATTACH.
     fn purged_by(&self, name: &Name, is_dropped_too: bool) -> Result<Vec<TableId>> {
         let resolver = self.resolver();
-        let mut origins = Vec::new();
-        for state in resolver.dropped_tables(name, &self.schema.past_states())? {
+        let (mut origins, mut partitions, states) = (Vec::new(), Vec::new(), self.schema.past_states());
+        for state in resolver.dropped_tables(name, &states)? {
             let Some((_, last)) = self.schema.past_tables(state.id) else { continue };
             let actor = self.schema.identity().map(|it| &it.actor);
             if actor.is_none_or(|it| it.role.right >= Right::Write || it.owns(&last.properties.acl())) {
@@ -180,13 +139,17 @@ impl DefinitionBinder<'_, '_> {
         if let Some(partition) = resolver.partition_named(name) {
             resolver.need(&partition.parent, None);
             origins.push(partition.parent.origin);
+            partitions.push(partition.view);
         } else if let Some((_, Named::Table(table))) = resolver.look_up(name) {
             // A DROP has its own needs, which the owner of the schema meets too.
             if !is_dropped_too {
                 resolver.need(&table, None);
             }
             origins.push(table.origin);
+            partitions = resolver.partitions_of(&table);
         }
+        let with_states = BTreeSet::from_iter(states.iter().map(|state| state.origin));
+        origins.extend(partitions.iter().filter_map(|view| view.id).filter(|id| with_states.contains(id)));
         Ok(origins)
     }
 }

@@ -28,6 +28,7 @@ mod regclass;
 mod rights;
 mod sequences;
 mod truncate;
+mod undrop;
 mod views;
 
 pub use derived::follow_recipe;

@@ -12,6 +12,7 @@ use model::{
     acl::Kind,
     dependencies::Reference,
     foreign_keys::ForeignKey,
+    history::KeptPartition,
     interrupt,
     logical::{Logical, Source},
     partitions::{PartitionBound, PartitionEvent, PartitionScheme, PartitionStrategy, PartitionUse},
@@ -385,6 +386,11 @@ fn following(partitions: impl Iterator<Item = Arc<View>>, parent: &Table) -> Res
         changed.extend((view != old).then_some(view));
     }
     Ok(changed)
+}
+
+/// A partition of a table that is brought back. It has no id yet.
+pub fn view_like(parent: &Table, KeptPartition { name, columns, properties }: KeptPartition) -> Result<Arc<View>> {
+    view_of(parent, Outline { id: None, name, order: positions(parent, &columns, "a partition")?, properties })
 }
 
 fn view_of(parent: &Table, Outline { id, name, order, properties }: Outline) -> Result<Arc<View>> {

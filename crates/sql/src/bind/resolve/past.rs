@@ -54,6 +54,23 @@ impl Resolver<'_> {
         Ok(Vec::new())
     }
 
+    /// The state that an UNDROP brings back. It is never an earlier one in the place of one that is not kept.
+    pub fn last_dropped(&self, name: &Name) -> Result<PastState> {
+        let dropped = self.dropped_tables(name, &self.schema.past_states())?;
+        let searched = self.schemas_for(name).into_iter();
+        let mut searched =
+            searched.take_while_inclusive(|it| dropped.first().is_none_or(|found| found.name.schema != *it));
+        if searched.any(|schema| self.schema.has_dropped(&FullName::new(schema, &name.name))) {
+            return Err(Error::unsupported("bringing back a table that the same transaction has dropped")
+                .with_hint("Roll back, or commit first."));
+        }
+        let is_superseded = |state: &PastState| self.schema.past_notes(state.id).is_some_and(|it| it.is_superseded);
+        dropped.into_iter().find(|state| !is_superseded(state)).ok_or_else(|| {
+            Error::new(SqlState::UNDEFINED_TABLE, format!("the table that was last dropped as \"{name}\" is not kept"))
+                .with_hint("shardline.past_states lists what can still be read. A partition's rows are in its parent's states.")
+        })
+    }
+
     /// `last` is the state that its drop has ended.
     pub fn state_of_dropped(&self, state: &PastState, last: &PastState) -> Result<Then> {
         let then = self.kept(state, self.kept_tables(last)?.1)?;
@@ -83,21 +100,26 @@ impl Resolver<'_> {
         let state_of = |origin| states.iter().filter(move |it| it.origin == origin && it.held_at(micros)).at_most_one();
         if let Some(today) = today {
             let is_present = self.schema.unchanged_since(&today)?.is_some_and(|since| since <= micros);
+            let mut has_same_positions = true;
             let then = match (state_of(today.origin), is_present) {
                 (Ok(None), false) => None,
                 (Ok(None), true) => Some(Then::present(today)),
-                (Ok(Some(state)), false) => Some(self.kept(state, today)?),
+                (Ok(Some(state)), false) => {
+                    has_same_positions = self.schema.past_notes(state.id).is_none_or(|it| !it.is_before_attach);
+                    Some(self.kept(state, today)?)
+                }
                 _ => return Err(not_kept(name)),
             };
             if let Some(then) = then {
                 // Dropping a column is the way to take it from those who may read the table.
-                let shows_no_more = then.today.keeps_columns_of(&then.definition);
+                let shows_no_more = has_same_positions && then.today.keeps_columns_of(&then.definition);
                 self.need(&then.today, shows_no_more.then_some(Privileges::SELECT));
                 return Ok(then);
             }
         }
         for last in &dropped {
-            if let Some(state) = state_of(last.origin).map_err(|_| not_kept(name))? {
+            // A later state is of a time after an UNDROP, and the rights of its last drop are not kept.
+            if let Some(state) = state_of(last.origin).map_err(|_| not_kept(name))?.filter(|it| it.id <= last.id) {
                 return self.state_of_dropped(state, last);
             }
         }
