@@ -248,6 +248,12 @@ async fn a_revoke_holds_on_every_node_once_it_is_acknowledged() {
         assert_eq!(ann.state(then).await, "42501");
         ann.run("ROLLBACK").await;
     }
+    for _ in 0..30 {
+        admin.run("ALTER USER ann RIGHTS write").await;
+        ann.run("BEGIN; INSERT INTO t VALUES (3)").await;
+        admin.run("ALTER USER ann RIGHTS none").await;
+        assert_eq!(ann.state("COMMIT").await, "42501");
+    }
     assert_eq!(admin.rows("TABLE t").await, ["1"]);
 }
 
@@ -286,4 +292,47 @@ async fn nothing_temporary_keeps_a_role_from_being_dropped() {
     ann.run("COMMENT ON VIEW v IS 'still of use'; TABLE v").await;
     admin.run("DROP USER ann").await;
     assert!(ann.simple_query("TABLE hr.total").await.is_err());
+}
+
+#[tokio::test]
+async fn a_portal_reads_as_the_role_that_bound_it() {
+    let cluster = Cluster::start(1).await;
+    let (admin, _) = with_roles(&cluster).await;
+    let policy = "ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON hr.pay USING (id = 1)";
+    admin.run(&format!("GRANT SELECT ON hr.pay TO ann; {policy}")).await;
+    let dsn = format!("postgresql://shardline:{}@{}/shardline", cluster.password(), cluster.node(1).sql);
+    let (mut client, connection) = tokio_postgres::connect(&dsn, tokio_postgres::NoTls).await.unwrap();
+    let work = async move {
+        for (set, reset) in [
+            ("SET ROLE ann", "RESET ROLE"),
+            ("SET SESSION AUTHORIZATION ann", "RESET SESSION AUTHORIZATION"),
+            ("SET ROLE ann", "SELECT set_config('role', 'none', true)"),
+        ] {
+            let transaction = client.transaction().await.unwrap();
+            transaction.batch_execute(set).await.unwrap();
+            let portal = transaction.bind("TABLE hr.pay", &[]).await.unwrap();
+            transaction.batch_execute(reset).await.unwrap();
+            assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 1, "{reset}");
+            transaction.rollback().await.unwrap();
+        }
+    };
+    tokio::join!(connection, work).0.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_fails_if_a_role_that_it_names_is_dropped_first() {
+    let cluster = Cluster::start(1).await;
+    let (admin, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    for naming in [
+        "CREATE TABLE t (a int); GRANT SELECT ON t TO leaver",
+        "CREATE VIEW v AS SELECT 1; ALTER VIEW v OWNER TO leaver",
+        "CREATE TABLE u (a int); CREATE POLICY p ON u TO leaver USING (true)",
+        "CREATE SCHEMA s AUTHORIZATION leaver",
+    ] {
+        admin.run("CREATE ROLE leaver").await;
+        admin.run("BEGIN STAGED").await;
+        admin.run(naming).await;
+        other.run("DROP ROLE leaver").await;
+        assert_eq!(admin.state("COMMIT").await, "40001", "{naming}");
+    }
 }

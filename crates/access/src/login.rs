@@ -142,7 +142,7 @@ impl Authenticator {
     }
 
     /// Says whether this node now knows of every change that was acknowledged before the call.
-    async fn refresh_users(&self) -> bool {
+    pub async fn refresh_users(&self) -> bool {
         let (arrived, Self { refreshed, cut_off, .. }) = (Instant::now(), self);
         let refresh = async {
             let mut refreshed = refreshed.lock().await;
@@ -248,6 +248,18 @@ impl Login {
         }
         Err(denied(format!("permission denied for database {}", sql::rights::DATABASE))
             .with_detail("The user does not have the CONNECT privilege."))
+    }
+
+    /// For a token that comes on a new connection, and so stands for the password. It is good while that would be.
+    pub fn check_may_return(&self, authenticator: &Authenticator) -> Result<()> {
+        let latest = authenticator.catalog.latest();
+        if let Some((then, now)) = self.user.as_ref().zip(latest.user(&self.name))
+            && (then.verifier != now.verifier || !now.logs_in_with_password())
+        {
+            let message = format!("user \"{}\" has another password now, or may no longer log in", self.name);
+            return Err(Error::new(SqlState::INVALID_PASSWORD, message));
+        }
+        self.check_may_connect(authenticator)
     }
 
     fn refusal(&self) -> Error {

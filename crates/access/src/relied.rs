@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use catalog::Snapshot;
 use model::{
-    Result,
+    Result, Right,
     acl::Privileges,
     role::{Actor, RoleId, Roles, denied},
 };
@@ -19,12 +19,20 @@ pub struct Relied(BTreeMap<([RoleId; 2], Secured, Option<Privileges>, Extent), (
 impl Relied {
     /// For a statement that writes, and whose needs are met. `roles` are those of the newest catalog.
     pub fn add(&mut self, needs: &[Need], Identity { actor, session, .. }: &Identity, roles: &Arc<Roles>) {
-        // What it has read, it was allowed to know. An admin needs no privilege, and is checked for still being one.
+        // Such a user needs no privilege, and the commit checks that they still have those rights.
+        if actor.role.right >= Right::Write && actor.role.id == session.id {
+            return;
+        }
+        // What it has read, it was allowed to know.
         let is_to_change = |need: &&Need| need.privileges != Some(Privileges::SELECT) && need.terms.role.is_none();
-        for need in needs.iter().filter(is_to_change).filter(|_| !(actor.is_admin() && actor.role.id == session.id)) {
+        for need in needs.iter().filter(is_to_change) {
             let key = ([session.id, actor.role.id], need.object.clone(), need.privileges, need.extent);
             self.0.entry(key).or_insert_with(|| (need.clone(), roles.clone()));
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
     }
 
     /// Fails if others have taken one away. The transaction's own changes of rights do not count, since they came in its order.

@@ -246,6 +246,8 @@ pub enum Premise {
     NothingBroughtBack(model::role::RoleId),
     /// If the table has been written to, whoever could read it still can: no role has changed, nor a grant on its schema.
     ReadableLater(TableId),
+    /// The user of this name and id has not been dropped, and has at least these rights in the whole cluster.
+    UserHas(String, model::role::RoleId, model::Right),
 }
 
 /// One step in moving or repairing replicas.

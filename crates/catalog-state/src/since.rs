@@ -132,6 +132,7 @@ impl Premise {
             Self::NotDropped(_) | Self::SameUsers(_) => V3,
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
+            Self::UserHas(..) => ClusterVersion::V10,
             Self::NothingQuotes(_) => ClusterVersion::V7,
             Self::StillDropped(_) | Self::NothingBroughtBack(_) | Self::ReadableLater(_) => ClusterVersion::V10,
         }

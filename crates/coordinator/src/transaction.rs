@@ -77,6 +77,8 @@ pub struct Transaction {
     partition_uses: Vec<(TableId, PartitionUse)>,
     /// If it repeats one that kept losing races: the table of those, and how long a try takes.
     pub wanted_turn: Option<(TableId, Duration)>,
+    /// What must still hold of its user, if it has changed anything.
+    pub of_user: Option<catalog::Premise>,
     /// It has read or written rows, or its client may have heard from it before the commit.
     pub is_interactive: bool,
 }
@@ -519,6 +521,8 @@ impl Transaction {
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
         let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
+        let since = pin.snapshot().version();
+        changes.extend(self.of_user.take().filter(|_| has_written).map(|premise| Change::Require { premise, since }));
         let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
         changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
         let has_used_rows = !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone();

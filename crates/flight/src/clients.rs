@@ -227,7 +227,15 @@ impl Clients {
             }
         }
         let client = match (presented, words) {
-            (Some(token), _) => self.with_token(token)?,
+            (Some(token), _) => {
+                let client = self.with_token(token)?;
+                // A session without a connection is not listed, so no admin could have ended it.
+                if client.state.lock().detached.is_some() {
+                    engine.authenticator().refresh_users().await;
+                    client.login.check_may_return(engine.authenticator())?;
+                }
+                client
+            }
             (_, Some((scheme, credentials))) if scheme.eq_ignore_ascii_case("basic") => {
                 let text = STANDARD_NO_PAD.decode(credentials.trim_end_matches('=')).ok();
                 let text = text.and_then(|bytes| String::from_utf8(bytes).ok()).unwrap_or_default();

@@ -401,15 +401,6 @@ impl Session {
         Ok(outcome)
     }
 
-    /// As `end_statement`, for a client that may have heard of a REVOKE since it sent its last statement.
-    async fn end_statement_later(&mut self, scope: &Scope) -> Result<()> {
-        let work = &self.transaction.work;
-        if matches!(self.block, Block::Statement) && work.is_writing() && self.request().has_role() {
-            self.engine.coordinator.catch_up(&scope.user).await.inspect_err(|_| self.fail())?;
-        }
-        self.end_statement(scope).await
-    }
-
     async fn end_statement(&mut self, scope: &Scope) -> Result<()> {
         match self.block {
             Block::Statement => {

@@ -1,7 +1,7 @@
 use access::Login;
-use catalog::Ticket;
+use catalog::{Premise, Ticket};
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Error, Result, Right, SqlState, TableId};
+use model::{ClusterVersion, Error, Result, Right, SqlState, TableId};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -71,6 +71,20 @@ impl UserTransaction {
     pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
         self.work.commit_piece_if_full(scope).await?;
         self.listing.take_if(|_| self.work.pinned().is_none());
+        Ok(())
+    }
+
+    /// Before a commit that its client has asked for after the last statement, and so perhaps after somebody's REVOKE.
+    /// The catalog checks the user's own rights, and `commit` the privileges, for which this node must be up to date.
+    pub async fn hear_of_revokes(&mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        let Some(right) = self.right.filter(|_| self.work.is_writing()) else { return Ok(()) };
+        let latest = engine.catalog().latest();
+        if let Some(id) = login.user_id().filter(|_| latest.cluster_version() >= ClusterVersion::V10) {
+            self.work.of_user = Some(Premise::UserHas(login.name().into(), id, right));
+        }
+        if !self.relied.is_empty() {
+            engine.coordinator.catch_up(&scope.user).await?;
+        }
         Ok(())
     }
 

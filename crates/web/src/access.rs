@@ -65,7 +65,8 @@ impl Tokens {
         let tokens = self.0.lock();
         let known = tokens.iter().find(|(token, _, since)| *token == given && since.elapsed() < TOKEN_LASTS);
         let session = node.session_of(known.ok_or_else(login_needed)?.1.clone(), DATABASE);
-        session.require(Right::None).map(|()| session)
+        session.require(Right::None)?;
+        session.login().check_may_return(node.authenticator()).map(|()| session)
     }
 }
 

@@ -237,6 +237,9 @@ impl<'base> Commit<'base> {
                 definitions::create_schema(rows, &mut self.draft.objects, owner.temporary_schema())?
             }
             Change::PublishStage => stages::publish(rows, &mut self.draft.objects, self.intent)?,
+            Change::Require { premise: crate::Premise::UserHas(name, id, right), .. } => {
+                super::rights::check_user(self.base, &name, id, right)?
+            }
             Change::Require { .. } if self.has_passed => {}
             Change::Require { premise: crate::Premise::SameReaders(origin), since }
                 if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V7) =>

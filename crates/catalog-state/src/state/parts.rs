@@ -42,7 +42,8 @@ fn needs_history_since(change: &Change) -> Option<Version> {
     match change {
         // These are broken by a table's newest entries, which are never trimmed.
         Change::Require {
-            premise: Premise::NotWritten(_) | Premise::NotTruncated(_) | Premise::NotRenamed(_), ..
+            premise: Premise::NotWritten(_) | Premise::NotTruncated(_) | Premise::NotRenamed(_) | Premise::UserHas(..),
+            ..
         } => None,
         Change::Require { since, .. } => Some(*since),
         Change::ClaimKeys(claim) if !claim.keys.is_empty() => Some(claim.checked),

@@ -44,6 +44,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::NotDropped(_) => return Ok(()),
         Premise::SameUsers(origins) => return check_users(rows, origins, since),
         Premise::SameActions(id) => return check_actions(rows, *id, since),
+        // Users are not among the rows: see `rights::check_user`.
+        Premise::UserHas(..) => return Ok(()),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -72,6 +74,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             | Premise::NotDropped(_)
             | Premise::SameUsers(_)
             | Premise::SameActions(_)
+            | Premise::UserHas(..)
             | Premise::NoViewQuotes(_)
             | Premise::NothingQuotes(_),
             _,

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, io, sync::Arc};
 
 use model::{
-    ClusterVersion, Error, Properties, SqlState,
+    ClusterVersion, Error, Properties, Right, SqlState,
     acl::Acl,
     role::{EVERYBODY, RoleId, Roles},
     temporary::is_temporary,
@@ -63,6 +63,14 @@ pub(super) fn forget_acl(rows: &Rows, draft: &mut Overlay, schema: &str) -> io::
     Ok(())
 }
 
+/// As the user was before this commit, which may itself demote or drop them.
+pub(super) fn check_user(base: &Records, name: &str, id: RoleId, right: Right) -> Result<(), Error> {
+    match Draft::default().user(base, name.into()).filter(|user| user.id == id) {
+        Some(user) => user.right.check_covers(right, name),
+        None => Err(Error::new(SqlState::INVALID_AUTHORIZATION, format!("user \"{name}\" was dropped"))),
+    }
+}
+
 /// Every owner and grantee must exist, and no role may be its own member. The writer has checked this on its snapshot, so
 /// only a race makes it fail. The roles that a piece of a stage names may come with the stage's last commit.
 pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: bool) -> Result<(), Fault> {
@@ -89,6 +97,9 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
             let old = table.as_ref().map(|it| &it.properties).or(partition.as_ref().map(|it| &it.properties));
             named.extend(&policy_roles(&new.properties) - &old.map(policy_roles).unwrap_or_default());
         }
+    }
+    if draft.cluster_version(base) >= Some(&ClusterVersion::V10) && !is_piece {
+        named.extend(published_roles(rows, &draft.objects)?);
     }
     let ended = changed.iter().filter_map(|(old, new)| old.as_ref().filter(|old| new.is_none_or(|it| it.id != old.id)));
     let dropped = BTreeSet::from_iter(ended.map(|user| user.id));
@@ -120,6 +131,26 @@ pub(super) fn check_roles(rows: &Rows, base: &Records, draft: &Draft, is_piece: 
         return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).into());
     }
     Ok(())
+}
+
+/// Those that the pieces of a stage have named, if this commit shows them.
+fn published_roles(rows: &Rows, draft: &Overlay) -> io::Result<BTreeSet<RoleId>> {
+    let (objects, mut named) = (draft.over(rows, NEWEST), BTreeSet::new());
+    for (key, _) in draft.changes().filter(|(_, mark)| mark.is_none()) {
+        match key {
+            ObjectKey::Staged(schema, None) => named.extend(objects.acl(Some(schema))?.roles()),
+            ObjectKey::Staged(schema, Some(name)) => {
+                let name = model::FullName::new(schema, name);
+                let (id, view) = (objects.table_id(&ObjectKey::TableName(name.clone()))?, objects.view(&name)?);
+                let table = id.map(|id| objects.table(id)).transpose()?.flatten();
+                named.extend(table.iter().flat_map(|it| policy_roles(&it.properties)));
+                let all = table.iter().map(|it| &it.properties).chain(view.iter().map(|it| &it.properties));
+                named.extend(all.filter_map(|it| it.acl.as_deref()).flat_map(Acl::roles));
+            }
+            _ => {}
+        }
+    }
+    Ok(named)
 }
 
 fn policy_roles(properties: &Properties) -> BTreeSet<RoleId> {

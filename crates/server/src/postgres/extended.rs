@@ -414,7 +414,9 @@ pub(super) fn changes_answers(statement: &Parsed) -> bool {
             SessionCommand::Set { name, .. }
             | SessionCommand::SetConfig { name, .. }
             | SessionCommand::Reset { name: Some(name) },
-        ) => name.eq_ignore_ascii_case("search_path"),
+        ) => ["search_path", "role", "session_authorization", "row_security"]
+            .iter()
+            .any(|it| name.eq_ignore_ascii_case(it)),
         Some(SessionCommand::Reset { name: None } | SessionCommand::Execute { .. }) => true,
         _ => statement.writes(),
     }

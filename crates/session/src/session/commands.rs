@@ -138,7 +138,10 @@ impl Session {
             }
             SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
                 self.block = Block::Statement;
-                self.end_statement_later(&self.scope()).await?;
+                let scope = self.scope();
+                let heard = Box::pin(self.transaction.hear_of_revokes(&self.engine, &self.login, &scope)).await;
+                heard.inspect_err(|_| self.fail())?;
+                self.end_statement(&scope).await?;
                 "COMMIT"
             }
             SessionCommand::Commit | SessionCommand::Rollback => {
