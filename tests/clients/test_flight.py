@@ -367,3 +367,20 @@ def test_the_keys_of_tables_are_listed(cluster, sql):
             found = listed(name, body, "fk_column_name", "pk_column_name", "pk_key_name", "delete_rule")
             assert found == [("p", "place", "shelves_pkey", 0), ("a", "aisle", "shelves_pkey", 0)]
     sql("DROP TABLE boxes, shelves")
+
+
+@pytest.mark.parametrize("lockout", ["ALTER USER away NOLOGIN", "ALTER USER away PASSWORD 'other'"])
+def test_a_token_is_as_good_as_its_password_once_its_connection_has_ended(cluster, sql, lockout):
+    sql("CREATE USER away PASSWORD 'pw' RIGHTS read")
+    address, own = f"grpc://{cluster.nodes[0]['flight']}", [("grpc.use_local_subchannel_pool", 1)]
+    command = pa.flight.FlightDescriptor.deserialize(descriptor(b"CommandStatementQuery", field(1, b"SELECT 1")))
+    with pa.flight.connect(address, generic_options=own) as client:
+        options = pa.flight.FlightCallOptions(headers=[client.authenticate_basic_token("away", "pw")])
+    with pa.flight.connect(address, generic_options=own) as client:
+        client.get_flight_info(command, options)
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        eventually(lambda: not db.execute("SELECT pid FROM pg_stat_activity WHERE usename = 'away'").fetchall())
+    sql(lockout)
+    with pa.flight.connect(address, generic_options=own) as client, pytest.raises(pa.flight.FlightError, match="28P01"):
+        client.get_flight_info(command, options)
+    sql("DROP USER away")

@@ -14,7 +14,9 @@ use crate::check::{check_one, newer};
 
 /// Each need is kept once for each session user and role, with the roles as they were when it was first met.
 #[derive(Default)]
-pub struct Relied(BTreeMap<([RoleId; 2], Secured, Option<Privileges>, Extent), (Need, Arc<Roles>)>);
+pub struct Relied(BTreeMap<Key, (Need, Arc<Roles>)>);
+
+type Key = ([RoleId; 2], Secured, Option<Privileges>, Extent);
 
 impl Relied {
     /// For a statement that writes, and whose needs are met. `roles` are those of the newest catalog.
