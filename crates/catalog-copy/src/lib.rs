@@ -36,3 +36,8 @@ pub use history::HistoryMark;
 pub use identity::owner_of;
 pub use mirror::Needed;
 pub use snapshot::Snapshot;
+
+/// By this node's wall clock, since 1970.
+pub fn now_micros() -> i64 {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
+}

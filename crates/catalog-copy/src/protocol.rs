@@ -75,8 +75,10 @@ pub enum Request {
     /// As `Pin`, for `Pinned` and an `Option<Update>`: the small commits since `position`, if they are few and nothing else
     /// has happened. It needs `ClusterVersion::V8`.
     PinAndPull { statements: usize, loans_in_use: usize, position: Position },
-    /// To any voter that has reached the version, for when the table's newest state `Began`. It needs `ClusterVersion::V8`.
+    /// To the leader, for when the table's newest state `Began`. It needs `ClusterVersion::V8`.
     Began { version: Version, table: TableId },
+    /// From the leader to any voter, for its clock and its free space. It needs `ClusterVersion::V10`.
+    Gauges,
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -176,6 +178,7 @@ impl Request {
             | Self::Bulletin(_)
             | Self::Leaving(_)
             | Self::Vitals
+            | Self::Gauges
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)

@@ -161,7 +161,8 @@ pub enum Change {
     /// The writer has been held for this many milliseconds.
     Waited(u32),
     Subscription(Box<crate::subscription::SubscriptionChange>),
-    /// When the commit is made, in microseconds since 1970. Only a commit that has this keeps the states that it ends.
+    /// When the commit is first sent, by its coordinator's clock, in microseconds since 1970.
+    /// Only a commit that has this keeps the states that it ends.
     Time(i64),
     /// Gives a table that the commit has just created the rows that `source` has now, and lets its sequences go on where
     /// those of `source` are, unless the commit sets them. It must not have changed the rows of either before.
@@ -177,6 +178,8 @@ pub enum Change {
         role: model::role::RoleId,
         heir: Option<model::role::RoleId>,
     },
+    /// The leader adds this to every commit, as it puts it into the log.
+    Decided(crate::Decision),
 }
 
 impl Change {

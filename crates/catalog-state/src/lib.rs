@@ -8,6 +8,7 @@
 //! Most of its tests are in `catalog-copy`, since they look at the state as a node that follows it would.
 
 pub mod change;
+pub mod decision;
 mod derived;
 pub mod inlined;
 pub mod key_claim;
@@ -26,6 +27,7 @@ pub mod subscription;
 pub mod user;
 
 pub use change::{Change, FollowRename, Premise, Step, TextDigest, concurrent_update};
+pub use decision::{Decision, Stamp, VoterRoom};
 pub use derived::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness};
 pub use inlined::{Deleted, Inlined, KeyHash, KeyRows, Page, Tally, Unflushed};
 pub use key_claim::{KeyClaim, KeyDigest, NewKeys};

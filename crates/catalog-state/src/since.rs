@@ -90,6 +90,7 @@ impl Change {
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
+            Self::Decided(_) => ClusterVersion::V10,
             Self::Subscription(_) => ClusterVersion::V8,
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }

@@ -79,6 +79,7 @@ impl Voter {
         self.office.lock().queue.open(self.tickets);
         tokio::select! {
             never = self.end_leases(node) => never,
+            never = self.survey_voters(node) => never,
             never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,

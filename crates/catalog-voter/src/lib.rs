@@ -13,7 +13,9 @@ mod absence;
 mod appender;
 mod backoff;
 mod bookmarks;
+mod clock;
 mod confirm;
+mod decisions;
 mod disk;
 #[cfg(test)]
 mod disk_tests;

@@ -286,6 +286,7 @@ impl Membership {
             transfers,
             draw,
             compared,
+            free_space: Mutex::default(),
         });
         self.voter.send_replace(Some(voter.clone()));
         if founds {
@@ -296,6 +297,7 @@ impl Membership {
             result = voter.lead_when_elected(node) => result,
             result = voter.trim_log() => result,
             never = voter.succeed_dead_leaders(node) => match never {},
+            never = voter.watch_free_space(&self.dir) => match never {},
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
             result = voter.keep_checkpointing() => result,

@@ -22,6 +22,7 @@ use tokio::{runtime::Handle, time::Instant};
 
 use crate::{
     confirm::Confirmer,
+    decisions::{Free, Survey},
     disk::Disk,
     epochs,
     leases::Leases,
@@ -64,6 +65,8 @@ pub struct Voter {
     pub(crate) draw: u64,
     /// The last leader whose history this voter has compared with its own.
     pub(crate) compared: Mutex<Option<Vote>>,
+    /// That of its disk, a moment ago.
+    pub(crate) free_space: Mutex<Option<Free>>,
 }
 
 /// What the leader keeps in memory, and its successor finds out again.
@@ -72,6 +75,7 @@ pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
     pub judge: Judge,
+    pub survey: Survey,
     /// The learners that are behind: how far the log of each has come, and since when.
     pub lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
 }
@@ -204,11 +208,7 @@ impl Voter {
                 self.reach(version).await?;
                 Answer::done(&self.machine.read(move |_, rows| objects::statistics(rows, table)).await.ok()?)
             }
-            Request::Began { version, table } => {
-                self.reach(version).await?;
-                let began = move |_: &_, rows: &_| catalog_state::state::history::began(rows, table);
-                Answer::done(&self.machine.read(began).await.ok()?)
-            }
+            Request::Gauges => Answer::done(&self.gauges()),
             Request::Progress(version) => {
                 self.reach(version).await?;
                 Answer::done(&self.machine.scan(|inventory, rows| inventory.progress(rows)).await.ok()?)
@@ -238,6 +238,13 @@ impl Voter {
                 let is_near = pinned.mark.version.0.saturating_sub(position.version.0) <= OFFERED_VERSIONS;
                 let update = feed.filter(|_| is_near).and_then(|feed| feed.update(from, &position, OFFERED_BYTES));
                 Answer::done(&(pinned, update.filter(Update::is_only_inlined)))
+            }
+            Request::Began { version, table } => {
+                // A voter that is behind would call a table unchanged that is not.
+                self.confirmer.is_current().await.then_some(())?;
+                self.reach(version).await?;
+                let began = move |_: &_, rows: &_| catalog_state::state::history::began(rows, table);
+                Answer::done(&self.machine.read(began).await.ok()?)
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
@@ -321,9 +328,10 @@ impl Voter {
     }
 
     /// After an error the command may yet be committed.
-    pub(crate) async fn write(&self, command: Command) -> Result<Outcome> {
+    pub(crate) async fn write(&self, mut command: Command) -> Result<Outcome> {
         // Proposals that wait here share the next sync, and are dropped if their callers give up.
         self.machine.disk.appender.after_running_write().await?;
+        self.decide(&mut command).await;
         Ok(self.raft.client_write(Proposal { draw: self.draw, command }).await.map_err(Error::internal)?.data)
     }
 

@@ -43,7 +43,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Catalog {
     pub(crate) node: Arc<CatalogNode>,
-    host: Arc<Host>,
+    pub(crate) host: Arc<Host>,
     spare_intents: Arc<SpareIntents>,
     /// Each `ticket_on_credit` holds one of these.
     credits: Arc<Semaphore>,

@@ -1,8 +1,8 @@
 //! The times of commits, by which the catalog knows when each state of a table has held.
 
-use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
+use std::sync::atomic::Ordering::Relaxed;
 
-use catalog_copy::protocol::Request;
+use catalog_copy::{now_micros, protocol::Request};
 use catalog_state::{Began, Change, Segment};
 use model::{ClusterVersion, Result, TableId, Version};
 
@@ -27,6 +27,11 @@ impl Catalog {
         (is_timed && !changes.iter().any(is_upkeep)).then(|| Change::Time(now_micros()))
     }
 
+    /// The time by the voters' clocks. None unless this node leads, and those agree so well that they may erase something.
+    pub fn certain_time(&self) -> Option<i64> {
+        self.host.membership.voter()?.certain_time()
+    }
+
     /// The time since which the table has been as it is at this version. None if it has changed again, or nobody knows.
     pub async fn unchanged_since(&self, table: TableId, version: Version) -> Result<Option<i64>> {
         let began: Option<Began> = self.node.client.ask(Request::Began { version, table }).await?;
@@ -38,9 +43,4 @@ impl Catalog {
         let read = self.node.follower.mirror.lock().listings_of(segment.id, segment.shard);
         read()
     }
-}
-
-/// Since 1970.
-pub fn now_micros() -> i64 {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64)
 }

@@ -37,6 +37,7 @@ pub use catalog_copy::{
 };
 pub use catalog_state::Limits;
 pub use catalog_state::state::holds::is_held;
+pub use catalog_state::state::room::definitions_bytes;
 pub use catalog_state::subscription;
 pub use catalog_state::{
     Change, Deleted, Deletions, FollowRename, Inlined, IntentId, KeyClaim, KeyDigest, KeyHash, KeyRows,
@@ -47,6 +48,5 @@ pub use catalog_state::{
 pub use catalog_state::{Churn, DERIVED_SCHEMA, DerivedChange, Freshness, GroupChange};
 pub use catalog_voter::{Replayed, standbys};
 pub use config::{Config, Start};
-pub use history::now_micros;
 pub use holdings::{Intent, Pin};
 pub use ticket::Ticket;

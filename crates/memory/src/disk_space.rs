@@ -31,6 +31,16 @@ impl DiskSpace {
         self.free_bytes.saturating_sub(self.reserve_bytes)
     }
 
+    /// What the catalog may take for new tables and for history. Half of the reserve stays for commits that make room.
+    pub fn catalog_growth_bytes(self) -> u64 {
+        self.free_bytes.saturating_sub(self.reserve_bytes / 2)
+    }
+
+    /// As it would be if so many bytes were deleted.
+    pub fn without(self, bytes: u64) -> Self {
+        Self { free_bytes: self.free_bytes + bytes, ..self }
+    }
+
     /// Fails as a full disk does, unless the catalog's reserve would be left.
     pub fn check_for_segment(self, bytes: u64) -> io::Result<()> {
         self.check(bytes, self.reserve_bytes)

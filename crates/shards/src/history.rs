@@ -1,7 +1,4 @@
-//! Gives up the past states of tables: when they are old, too many or damaged, and when a disk needs their room.
-//!
-//! Each is dropped as any table is. Only a disk that is over half full does not wait for the snapshots that still see it,
-//! since one of those may be that of the very write which needs the room.
+//! Gives up the past states of tables when they are old, too many or damaged. Each is dropped as any table is.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -10,25 +7,18 @@ use std::{
 };
 
 use catalog::{Change, MemberState, Segment, Snapshot};
-use memory::TheNode;
 use model::{
-    Result, TableId, Version,
+    Result, TableId,
     history::{Ending, PastState},
 };
 use tokio::time::{Instant, sleep};
 
 use crate::Shards;
 
-const LOOK_EVERY: Duration = Duration::from_secs(2);
-
-/// A write must not be able to fill the rest of the disk between two looks at it.
-const LOOK_AT_DISK_EVERY: Duration = Duration::from_millis(200);
+pub(crate) const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// A look reads all past states.
-const REST_PER_STATE: Duration = Duration::from_millis(2);
-
-/// Counting their bytes reads all of the node's listings, and may take this part of the time.
-const COUNTING_ONE_IN: u32 = 100;
+pub(crate) const REST_PER_STATE: Duration = Duration::from_millis(2);
 
 /// A search for lost files reads all listings of the cluster. A drain may be waiting for it, and so may an operator
 /// who has dropped or emptied a table because it had lost a file.
@@ -45,28 +35,61 @@ const MOST_LISTINGS: u64 = 1 << 20;
 const DROPPED_AT_ONCE: usize = 64;
 const LISTINGS_DROPPED_AT_ONCE: u64 = 4096;
 
-/// What the past states take of this node's disk.
-struct Counted {
-    version: Version,
-    states: Vec<PastState>,
-    bytes: BTreeMap<TableId, u64>,
-    /// The bytes are of an earlier version, since it is too early to count again.
-    is_stale: bool,
-    not_before: Instant,
+/// How long this leader has known each state. No clock can shorten that.
+#[derive(Default)]
+struct Ages {
+    states: BTreeMap<TableId, Age>,
+    has_looked: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Age {
+    /// The sum of the rests between the looks, which no leap of the steady clock lengthens.
+    known_for: Duration,
+    /// When it ended, by the catalog's time. For a state that is new, the clocks may have been behind, so the first time
+    /// that is certain counts.
+    ended: Option<i64>,
+}
+
+impl Ages {
+    /// The states that have been kept for long enough. `now` is the catalog's time, if that is certain.
+    fn expired(
+        &mut self,
+        states: &[PastState],
+        rested: Duration,
+        now: Option<i64>,
+        kept_for: Duration,
+    ) -> BTreeSet<TableId> {
+        let (earlier, are_new) = (std::mem::take(&mut self.states), std::mem::replace(&mut self.has_looked, true));
+        let age = |state: &PastState| {
+            let new = Age { known_for: Duration::ZERO, ended: (!are_new).then_some(state.until) };
+            let age = earlier.get(&state.id).map_or(new, |&age| Age { known_for: age.known_for + rested, ..age });
+            (state.id, Age { ended: age.ended.or(now), ..age })
+        };
+        self.states = states.iter().map(age).collect();
+        let oldest = now.map(|now| now.saturating_sub(kept_for.as_micros().try_into().unwrap_or(i64::MAX)));
+        let is_old = |age: &Age| age.known_for >= kept_for || age.ended.is_some() && age.ended < oldest;
+        self.states.iter().filter(|(_, age)| is_old(age)).map(|(&state, _)| state).collect()
+    }
 }
 
 impl Shards {
     /// It does nothing unless this node leads.
     pub(crate) async fn trim_history(&self, kept_for: Duration) -> Infallible {
-        let (mut inspected, mut rest) = ((Instant::now(), None), Duration::ZERO);
+        let (mut inspected, mut rest, mut ages) = ((Instant::now(), None), Duration::ZERO, Ages::default());
         loop {
             sleep(LOOK_EVERY + rest).await;
+            if !self.0.catalog.is_leader() {
+                (rest, ages.has_looked) = (Duration::ZERO, false);
+                continue;
+            }
             let latest = self.0.catalog.latest();
-            let states = if self.0.catalog.is_leader() { latest.past_states() } else { Vec::new() };
+            let states = latest.past_states();
+            let mut ended = ages.expired(&states, LOOK_EVERY + rest, self.0.catalog.certain_time(), kept_for);
             rest = REST_PER_STATE * states.len() as u32;
             if !states.is_empty() {
-                let lost = self.lost_tables(&latest, &states, &mut inspected).await.unwrap_or_default();
-                self.drop_states(&latest, spent(&latest, &states, kept_for, &lost)).await;
+                ended.extend(self.lost_tables(&latest, &states, &mut inspected).await.unwrap_or_default());
+                self.drop_states(&latest, spent(&latest, &states, &ended)).await;
             }
         }
     }
@@ -92,76 +115,7 @@ impl Shards {
         Ok(report.tables.into_iter().filter(|(_, it)| it.lost > 0).map(|(table, _)| table).collect())
     }
 
-    /// Past states may take as much of a disk as is still free. So they have gone by the time that it is full.
-    pub(crate) async fn keep_room(&self) -> Infallible {
-        let (mut counted, mut has_had_history) = (None::<Counted>, false);
-        loop {
-            let has_history = self.0.catalog.latest().has_past_states();
-            sleep(if has_history { LOOK_AT_DISK_EVERY } else { LOOK_EVERY }).await;
-            has_had_history |= has_history;
-            if !has_had_history {
-                continue;
-            }
-            let disk = self.0.disk.clone();
-            let Ok(Ok(space)) = memory::spawn_blocking(TheNode, move || disk.space()).await else { continue };
-            // A quota does not show in the free space.
-            let room_bytes = if self.0.room.is_refusing() { 0 } else { space.room_bytes() };
-            // Until then, nothing on the disk can take more than is free.
-            if room_bytes >= space.total_bytes / 2 {
-                continue;
-            }
-            self.0.catalog.let_go_of_dropped_states();
-            let (latest, earlier) = (self.0.catalog.latest(), counted.take());
-            let is_gone = |(&state, &bytes): (_, &u64)| bytes > 0 && !latest.is_past(state);
-            if earlier.as_ref().is_some_and(|it| it.version != latest.version() && it.bytes.iter().any(is_gone)) {
-                let _ = self.sweep().await;
-            }
-            let now = counted.insert(self.count(&latest, earlier).await);
-            let bytes = |state| now.bytes.get(&state).copied().unwrap_or(0);
-            let given_up = beyond(&now.states, room_bytes, bytes);
-            if !given_up.is_empty() {
-                tracing::warn!(states = given_up.len(), "past states are given up, since the disk needs their room");
-                self.drop_states(&latest, given_up).await;
-            }
-            sleep(REST_PER_STATE * now.states.len() as u32 / 10).await;
-        }
-    }
-
-    async fn count(&self, latest: &Snapshot, earlier: Option<Counted>) -> Counted {
-        let (version, began) = (latest.version(), Instant::now());
-        let mut counted = match earlier {
-            Some(earlier) if earlier.version == version && !earlier.is_stale => return earlier,
-            Some(earlier) => earlier,
-            None => Counted { version, states: Vec::new(), bytes: BTreeMap::new(), is_stale: true, not_before: began },
-        };
-        (counted.version, counted.states, counted.is_stale) = (version, latest.past_states(), true);
-        counted.bytes.retain(|state, _| counted.states.binary_search_by_key(state, |it| it.id).is_ok());
-        if began >= counted.not_before {
-            counted.bytes = self.bytes_kept_for(latest, &counted.states).await;
-            (counted.is_stale, counted.not_before) = (false, began + began.elapsed() * COUNTING_ONE_IN);
-        }
-        counted
-    }
-
-    /// The bytes of this node's files that only past states list. Each file counts for the last of those, with which it goes.
-    async fn bytes_kept_for(&self, latest: &Snapshot, states: &[PastState]) -> BTreeMap<TableId, u64> {
-        let (past, mut bytes) = (BTreeSet::from_iter(states.iter().map(|state| state.id)), BTreeMap::new());
-        for (shard, replica) in self.own_replicas(latest).into_iter().filter(|_| !past.is_empty()) {
-            for segment in self.0.catalog.kept_segments(shard.id) {
-                let is_earlier = |other: &Segment| other.table <= segment.table && past.contains(&other.table);
-                if past.contains(&segment.table)
-                    && segment.holders.contains(&replica)
-                    && self.0.catalog.listings_of(&segment).iter().all(is_earlier)
-                {
-                    *bytes.entry(segment.table).or_default() += segment.bytes;
-                }
-                tokio::task::consume_budget().await;
-            }
-        }
-        bytes
-    }
-
-    async fn drop_states(&self, latest: &Snapshot, mut states: Vec<TableId>) {
+    pub(crate) async fn drop_states(&self, latest: &Snapshot, mut states: Vec<TableId>) {
         // The oldest go first, since the last state of a dropped table says who may read the others.
         states.sort_by_key(|&state| std::cmp::Reverse(state));
         while !states.is_empty() {
@@ -194,13 +148,12 @@ impl Shards {
     }
 }
 
-/// The states that are too old or too many, have lost a file, or are of a table that cannot come back.
-fn spent(latest: &Snapshot, states: &[PastState], kept_for: Duration, lost: &BTreeSet<TableId>) -> Vec<TableId> {
-    let oldest = catalog::now_micros().saturating_sub(kept_for.as_micros().try_into().unwrap_or(i64::MAX));
+/// The states that have `ended` by their age or a lost file, are too many, or are of a table that cannot come back.
+fn spent(latest: &Snapshot, states: &[PastState], ended: &BTreeSet<TableId>) -> Vec<TableId> {
     let dropped = BTreeSet::from_iter(states.iter().filter(|it| it.ended_by == Ending::Drop).map(|it| it.origin));
     let is_spent = |state: &PastState| {
         let has_table = dropped.contains(&state.origin) || latest.table_by_origin(state.origin).is_some();
-        state.until < oldest || lost.contains(&state.id) || !has_table
+        ended.contains(&state.id) || !has_table
     };
     let (spent, left): (Vec<_>, Vec<_>) = states.iter().cloned().partition(is_spent);
     let mut spent = BTreeSet::from_iter(spent.into_iter().map(|state| state.id));
@@ -211,7 +164,7 @@ fn spent(latest: &Snapshot, states: &[PastState], kept_for: Duration, lost: &BTr
 
 /// Those that must go for the others to weigh at most `limit`. Each is the oldest of the table whose states then weigh most,
 /// so that one busy table does not push out the history of all others.
-fn beyond(states: &[PastState], limit: u64, weight: impl Fn(TableId) -> u64) -> Vec<TableId> {
+pub(crate) fn beyond(states: &[PastState], limit: u64, weight: impl Fn(TableId) -> u64) -> Vec<TableId> {
     let mut tables = BTreeMap::<_, VecDeque<_>>::new();
     states.iter().for_each(|state| tables.entry(state.origin).or_default().push_back((state.id, weight(state.id))));
     let rank = |states: &VecDeque<(TableId, u64)>| {

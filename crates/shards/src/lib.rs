@@ -24,6 +24,7 @@ mod duty;
 mod encoders;
 mod errand;
 mod gate;
+mod giving_way;
 mod history;
 mod inlined;
 #[cfg(test)]

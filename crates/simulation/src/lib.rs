@@ -28,6 +28,7 @@ mod first_node;
 mod forgetting;
 mod growth;
 mod history;
+mod history_at_risk;
 mod hung_disks;
 mod kept_work;
 #[allow(dead_code)]

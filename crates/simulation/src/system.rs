@@ -5,15 +5,19 @@
 #![expect(unsafe_code, reason = "the C library can only be replaced through its own interface")]
 
 use std::{
+    collections::BTreeMap,
+    ffi::{CStr, OsStr},
     fs::File,
     mem::ManuallyDrop,
-    os::fd::FromRawFd,
+    os::{fd::FromRawFd, unix::ffi::OsStrExt},
+    path::{Path, PathBuf},
     sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     time::Duration,
 };
 
 use model::hash::remix;
-use nix::libc::{self, c_int, c_uint, c_void, clockid_t, off64_t, timespec};
+use nix::libc::{self, c_char, c_int, c_uint, c_void, clockid_t, off64_t, timespec};
+use parking_lot::Mutex;
 
 use crate::disk;
 
@@ -44,6 +48,21 @@ unsafe extern "C" fn clock_gettime(clock: clockid_t, time: *mut timespec) -> c_i
     let micros = if clock == libc::CLOCK_REALTIME { &WALL_MICROS } else { &STEADY_MICROS }.load(SeqCst) as i64;
     unsafe { time.write(timespec { tv_sec: micros / 1_000_000, tv_nsec: micros % 1_000_000 * 1000 }) };
     0
+}
+
+/// The disk of each of these folders says that it has so many bytes free, of `SMALL_DISK_BYTES`.
+pub static FREE_BYTES: Mutex<BTreeMap<PathBuf, u64>> = Mutex::new(BTreeMap::new());
+pub const SMALL_DISK_BYTES: u64 = 400 << 20;
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn statvfs(path: *const c_char, figures: *mut libc::statvfs) -> c_int {
+    let outcome = unsafe { libc::statvfs64(path, figures.cast()) };
+    let path = Path::new(OsStr::from_bytes(unsafe { CStr::from_ptr(path) }.to_bytes()));
+    if let Some((_, &free_bytes)) = FREE_BYTES.lock().iter().find(|(dir, _)| outcome == 0 && path.starts_with(dir)) {
+        let figures = unsafe { &mut *figures };
+        (figures.f_frsize, figures.f_blocks, figures.f_bavail) = (1, SMALL_DISK_BYTES, free_bytes);
+    }
+    outcome
 }
 
 /// In virtual time, computing takes none.

@@ -51,6 +51,8 @@ pub struct Disk {
     is_for_packs: bool,
     /// What those take.
     pub(crate) held_bytes: Arc<AtomicUsize>,
+    /// All that was written to files, or refused for lack of room.
+    wanted_bytes: Arc<AtomicU64>,
     /// The last folder that refused to take a file, until a probe finds that it takes one.
     failed_folder: Arc<Mutex<Option<PathBuf>>>,
     syncs: Arc<Mutex<SyncQueue<NewFile>>>,
@@ -94,6 +96,7 @@ impl Disk {
             next_partial: Arc::default(),
             is_for_packs: false,
             held_bytes: Arc::default(),
+            wanted_bytes: Arc::default(),
             failed_folder: Arc::default(),
             syncs: Arc::default(),
             folders_made: Arc::default(),
@@ -219,10 +222,17 @@ impl Disk {
 
     /// Fails with `DISK_FULL` unless so many more bytes of segments would fit.
     pub fn check_room(&self, bytes: u64) -> Result<()> {
-        Ok(self.check_space(bytes)?)
+        Ok(self.space()?.check_for_segment(bytes)?)
     }
 
+    /// It grows by all that is written to new files, or is refused for lack of room.
+    pub fn wanted_bytes(&self) -> u64 {
+        self.wanted_bytes.load(Relaxed)
+    }
+
+    /// For bytes that are about to be written.
     pub(crate) fn check_space(&self, bytes: u64) -> io::Result<()> {
+        self.wanted_bytes.fetch_add(bytes, Relaxed);
         self.space()?.check_for_segment(bytes)
     }
 
@@ -340,7 +350,7 @@ impl Disk {
             file_call(|| self.make_folder_for(&folder.join(PROBE_FILE)))?;
             self.packs.append(segments, make_durable)
         };
-        let room = if held_bytes > 0 { self.check_room(held_bytes) } else { Ok(()) };
+        let room = if held_bytes > 0 { self.check_space(held_bytes).map_err(Into::into) } else { Ok(()) };
         let outcome = match room {
             Ok(()) if !waiters.is_empty() => {
                 append().inspect_err(|_| *self.failed_folder.lock() = Some(folder.clone()))

@@ -246,7 +246,10 @@ impl Needed {
     /// After a split, older snapshots list the segment under the shard that was split.
     fn shards_of(&self, id: SegmentId) -> impl Iterator<Item = ShardId> {
         let is_seen = |table, it: &IndexedFile, removed| {
-            let is_let_go = || removed <= self.let_go_through && or_stop(history::has_been_past(&*self.rows, table));
+            let is_let_go = || {
+                removed <= self.let_go_through
+                    && or_stop(history::given_up_at(&*self.rows, table)).is_some_and(|at| at <= self.let_go_through)
+            };
             removed > self.gc_watermark && (it.is_vector || self.readable.sees(it.added, removed)) && !is_let_go()
         };
         let files = indexed(&self.rows, id).filter(|(manifest, ..)| !self.unfollowed.contains(manifest));

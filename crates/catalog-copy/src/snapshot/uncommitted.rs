@@ -63,6 +63,7 @@ impl Snapshot {
             | Change::ExpectView(_)
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
+            | Change::Decided(_)
             | Change::KeepThreeHolders => {}
             Change::HoldWriters { .. } | Change::Waited(_) | Change::Time(_) | Change::Disown { .. } => {}
             Change::Clone { source, table } => {

@@ -32,12 +32,12 @@ impl Bench {
         Some(Change::Flush { table, after: unflushed.after, through: unflushed.written, tally: unflushed.tally })
     }
 
-    fn inlined(&self, wanted: Wanted) -> Result<Vec<(Version, Inlined)>> {
+    pub(super) fn inlined(&self, wanted: Wanted) -> Result<Vec<(Version, Inlined)>> {
         all_commits(wanted, |wanted| self.state.inlined(&self.rows(), wanted).unwrap())
     }
 }
 
-fn insertion(intent: IntentId, table: TableId, hashes: &[u64]) -> Change {
+pub(super) fn insertion(intent: IntentId, table: TableId, hashes: &[u64]) -> Change {
     let row =
         |(first, &hash)| KeyRows { hash: KeyHash::new(hash), first, count: 1, columns: 1, values: vec![0; 16].into() };
     let inlined = Inlined { table, write: intent.0, rows: (0..).zip(hashes).map(row).collect(), ..Inlined::default() };
@@ -52,7 +52,7 @@ fn deletion(intent: IntentId, number: u64, checked: Version) -> Change {
     }
 }
 
-fn wanted(snapshot: &Snapshot, table: TableId, hashes: (u64, u64)) -> Option<Wanted> {
+pub(super) fn wanted(snapshot: &Snapshot, table: TableId, hashes: (u64, u64)) -> Option<Wanted> {
     let unflushed = snapshot.unflushed(table)?;
     Some(Wanted { seen_at: snapshot.version(), table, hashes, after: unflushed.after, through: unflushed.written })
 }

@@ -7,6 +7,7 @@ mod feed;
 mod history;
 mod inlined;
 mod parts;
+mod past_states;
 mod random;
 mod restarts;
 mod splits;

@@ -1,6 +1,6 @@
-//! A clone lists the segments of another table under its own id, and has copies of that table's inlined commits.
+//! A clone lists the segments of another table under its own id, and borrows that table's inlined commits.
 //!
-//! From then on the two have nothing in common but files, and those never change. A file stays while any listing names it.
+//! From then on the two have nothing else in common, and those never change. A file stays while any listing names it.
 
 use std::io;
 
@@ -51,7 +51,7 @@ pub(super) fn share_rows(
     let size = draft.objects.over(rows, NEWEST).size(source.id)?.unwrap_or_default();
     // Its log begins here, as after a truncation.
     draft.objects.put(ObjectKey::Size(clone), Object::Size(Size { written: version, truncated: version, ..size }));
-    inlined::copy(rows, draft, (source.id, clone), is_replicated)
+    inlined::share(rows, base, draft, (source.id, clone), is_replicated)
 }
 
 pub(super) fn share_statistics(rows: &Rows, draft: &mut Overlay, source: TableId, clone: TableId) -> io::Result<()> {

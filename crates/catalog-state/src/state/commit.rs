@@ -50,11 +50,14 @@ pub(super) struct Commit<'a> {
     pub time: Option<i64>,
     pub purged: BTreeSet<TableId>,
     pub disowned: Vec<super::history::Disowned>,
+    pub decision: Option<crate::Decision>,
+    /// The source of each of its clones.
+    pub cloned: Vec<TableId>,
     /// What the sequences of its clones begin with, unless it sets them itself.
     inherited_counts: Vec<(model::CounterId, Change)>,
     /// The segments that it has added or removed, and the tables that it has emptied, which the rows may not show yet.
     named: BTreeSet<(ManifestId, TableId, SegmentId)>,
-    cleared: BTreeSet<TableId>,
+    pub cleared: BTreeSet<TableId>,
     /// The draft does not show these if it has made others of their names.
     pub dropped_views: BTreeSet<FullName>,
     /// A compaction, a cut or a flush, which leaves the rows as they are.
@@ -96,6 +99,8 @@ impl<'base> Commit<'base> {
             time: None,
             purged: BTreeSet::new(),
             disowned: Vec::new(),
+            decision: None,
+            cloned: Vec::new(),
             inherited_counts: Vec::new(),
             named,
             cleared,
@@ -272,6 +277,7 @@ impl<'base> Commit<'base> {
             }
             Change::Waited(millis) => self.waited_millis = millis,
             Change::Time(micros) => self.time = Some(micros),
+            Change::Decided(decision) => self.decision = Some(decision),
             Change::Clone { source, table } => self.clone_table(rows, source, table)?,
             Change::Disown { role, heir } => self.disowned.push((role, heir)),
             Change::Purge(origin) => {
@@ -322,6 +328,7 @@ impl<'base> Commit<'base> {
         let (source, clone, version) = (self.table(rows, source)?, self.table(rows, clone)?, self.version());
         clones::check(rows, &self.draft.objects, &source, &clone)?;
         clones::share_rows(rows, self.base, &mut self.draft, (&source, clone.id), version)?;
+        self.cloned.push(source.id);
         clones::share_statistics(rows, &mut self.draft.objects, source.id, clone.id)?;
         self.inherited_counts.extend(clones::counts(rows, &source, &clone)?);
         Ok(())

@@ -1,9 +1,14 @@
 //! Which states of tables are kept, and from when until when each has held (journal 3120).
 //!
-//! A commit carries the time of its coordinator. If it ends a state that is worth keeping, a version just before its own
+//! If a commit ends a state that is worth keeping, and the voters have room for it, a version just before its own
 //! clones the table under a name that no statement can find. Moves, splits and repairs treat that clone like any table.
 
-use std::{collections::BTreeSet, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Range,
+    sync::Arc,
+};
 
 use itertools::Itertools;
 use model::{
@@ -20,8 +25,11 @@ use super::{
     commit::Commit,
     counters,
     draft::Draft,
+    moments::Moment,
     objects::{self, Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
+    room::Budget,
     rows::{ReadRows, Rows, Space},
+    spare_states::{self, Spare},
 };
 use crate::{Churn, DERIVED_SCHEMA};
 
@@ -47,10 +55,6 @@ const MOST_INLINED_BYTES_FOR_LESSER: u64 = 1 << 20;
 /// A dropped table of fewer rows is quickly analyzed again, and its statistics might take more room than its rows.
 const LEAST_ROWS_FOR_STATISTICS: u64 = 100_000;
 
-/// Commits get rising times although their coordinators' clocks differ by this much. A larger step back is believed, so
-/// that one clock which was far ahead does not spoil all later times.
-const CLOCK_SKEW_MICROS: i64 = 5_000_000;
-
 /// When a table's present state began.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Began {
@@ -71,7 +75,14 @@ fn began_key(table: TableId) -> Vec<u8> {
 
 /// For a table that is dropped.
 pub(super) fn forget(rows: &mut Rows, table: TableId) -> io::Result<()> {
+    spare_states::forget(rows, table)?;
     rows.erase(&began_key(table))
+}
+
+/// The version that dropped this past state, if that is above the GC watermark.
+pub fn given_up_at(rows: &impl ReadRows, state: TableId) -> io::Result<Option<Version>> {
+    Ok(objects::entry(rows, &ObjectKey::Past(state), NEWEST)?
+        .and_then(|(_, version, it)| it.is_none().then_some(version)))
 }
 
 /// Whether the table holds a past state, or has done so since the GC watermark.
@@ -94,11 +105,12 @@ impl<R: ReadRows> Objects<'_, R> {
 /// What a commit that has passed its checks means for history.
 #[derive(Default)]
 pub(super) struct Plan {
-    now: Option<i64>,
+    now: Option<Moment>,
     /// The tables that get a new state, each with `Began::rested_at`.
     changed: Vec<(TableId, i64)>,
     /// Those whose states are kept, each with the time at which it began.
     kept: Vec<(TableId, Option<i64>, Ending)>,
+    spares: BTreeMap<TableId, Spare>,
     disowned: Vec<Disowned>,
 }
 
@@ -106,30 +118,36 @@ pub(super) struct Plan {
 pub(super) type Disowned = (RoleId, Option<RoleId>);
 
 impl Plan {
-    pub fn of(rows: &Rows, commit: &Commit) -> io::Result<Self> {
-        let last = if commit.time.is_some() { rows.read::<i64>(&Space::Began.key([]))? } else { None };
-        let after_last = |now: i64| match last {
-            Some(last) if (0..CLOCK_SKEW_MICROS).contains(&last.saturating_sub(now)) => last + 1,
-            _ => now,
-        };
+    pub fn of(rows: &Rows, commit: &Commit, budget: &mut Budget) -> io::Result<Self> {
         // Nobody sees the tables of a stage before its last commit.
-        let mut plan = Self { now: commit.time.filter(|_| commit.stage.is_none()).map(after_last), ..Self::default() };
+        let sent = commit.time.filter(|_| commit.stage.is_none());
+        let now = sent.map(|sent| Moment::of(rows, sent, commit.decision.map(|it| it.time))).transpose()?;
+        let mut plan = Self { now, ..Self::default() };
         plan.disowned.clone_from(&commit.disowned);
         for table in changed_tables(rows, commit)? {
-            let Some(now) = plan.now else {
+            let Some(Moment { micros: now, .. }) = plan.now else {
                 plan.changed.push((table, 0));
                 continue;
             };
             let began = began(rows, table)?;
             let mut rested_at = began.map_or(now, |it| it.rested_at);
             let is_allowed = rested_at - now < ALLOWED_AT_ONCE * PAUSE_MICROS;
-            match ending(rows, commit, table, now - rested_at >= ROUTINE_MICROS)? {
-                Some(Worth::Always(ending)) => plan.kept.push((table, began.map(|it| it.micros), ending)),
-                Some(Worth::IfAllowed(ending)) if is_allowed => {
-                    plan.kept.push((table, began.map(|it| it.micros), ending));
+            let ending = match ending(rows, commit, table, now - rested_at >= ROUTINE_MICROS)? {
+                Some(Worth::Always(ending)) => Some(ending),
+                Some(Worth::IfAllowed(ending, _)) if is_allowed => {
                     rested_at = rested_at.max(now) + PAUSE_MICROS;
+                    Some(ending)
                 }
-                _ => {}
+                Some(Worth::IfAllowed(_, Some(large)) | Worth::AsSpare(large)) if commit.decision.is_some() => {
+                    plan.spares.extend(Spare::for_change(rows, table, large, now)?.map(|spare| (table, spare)));
+                    plan.spares.contains_key(&table).then_some(Ending::Write)
+                }
+                _ => None,
+            };
+            if let Some(ending) = ending
+                && budget.admits_state_of(rows, table)?
+            {
+                plan.kept.push((table, began.map(|it| it.micros), ending));
             }
             plan.changed.push((table, rested_at));
         }
@@ -138,13 +156,13 @@ impl Plan {
 
     /// Just before the commit's version is published.
     pub fn record(&self, rows: &mut Rows, version: Version) -> io::Result<()> {
-        let Some(micros) = self.now.filter(|_| !self.changed.is_empty()) else {
+        let Some(now) = self.now.filter(|_| !self.changed.is_empty()) else {
             return self.changed.iter().try_for_each(|&(table, _)| forget(rows, table));
         };
         for &(table, rested_at) in &self.changed {
-            rows.write(&began_key(table), &Began { version, micros, rested_at })?;
+            rows.write(&began_key(table), &Began { version, micros: now.latest, rested_at })?;
         }
-        rows.write(&Space::Began.key([]), &micros)
+        now.record(rows)
     }
 }
 
@@ -176,7 +194,9 @@ fn looks((at, column): (usize, &model::TableColumn)) -> (usize, &str, model::Typ
 
 enum Worth {
     Always(Ending),
-    IfAllowed(Ending),
+    /// With the change, if it is a large one.
+    IfAllowed(Ending, Option<Churn>),
+    AsSpare(Churn),
 }
 
 /// How the commit ends the table's state, if that may be worth keeping. For most small writes it reads no definition.
@@ -202,6 +222,7 @@ fn ending(rows: &Rows, commit: &Commit, id: TableId, is_due: bool) -> io::Result
         return Ok(None);
     };
     let is_cheap = size.segments <= MOST_SEGMENTS_FOR_LESSER && unflushed.bytes <= MOST_INLINED_BYTES_FOR_LESSER;
+    let large = is_large.then_some(Churn { added, deleted });
     Ok(match after.table_by_origin(old.origin)? {
         // It has become a partition, and its rows are its parent's.
         None if after.view_by_id(old.origin)?.is_some() => None,
@@ -210,8 +231,8 @@ fn ending(rows: &Rows, commit: &Commit, id: TableId, is_due: bool) -> io::Result
         Some(new) if new.id != id || !new.keeps_columns_of(&old) => Some(Worth::Always(Ending::Alter)),
         Some(_) if is_emptied => Some(Worth::Always(Ending::Truncate)),
         Some(_) if is_large && added.max(deleted) >= LEAST_ROWS => Some(Worth::Always(Ending::Write)),
-        Some(_) if !is_cheap => None,
-        Some(_) => Some(Worth::IfAllowed(if added + deleted == 0 { Ending::Alter } else { Ending::Write })),
+        Some(_) if !is_cheap => large.map(Worth::AsSpare),
+        Some(_) => Some(Worth::IfAllowed(if added + deleted == 0 { Ending::Alter } else { Ending::Write }, large)),
     })
 }
 
@@ -235,6 +256,7 @@ fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl {
 impl State {
     /// Publishes the versions that come before the commit's own.
     pub(super) fn follow_plan(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
+        plan.now.map_or(Ok(()), |now| self.follow_step_back(rows, now))?;
         self.keep_states(rows, plan)?;
         plan.disowned.iter().try_for_each(|&disowned| self.disown(rows, disowned))
     }
@@ -259,11 +281,10 @@ impl State {
 
     /// Publishes a version for each state that the commit is about to end.
     fn keep_states(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
-        let Some(until) = plan.now else { return Ok(()) };
+        let Some(now) = plan.now else { return Ok(()) };
         for &(table, from, ended_by) in &plan.kept {
             let Some(table) = Overlay::default().over(rows, NEWEST).table(table)? else { continue };
-            // If its beginning is not known, it has held at least at its end.
-            let from = from.unwrap_or(until).min(until - 1);
+            let (Range { start: from, end: until }, source) = (now.span_since(from), table.id);
             let (clone, mut draft) = (Arc::new(self.hidden_clone_of(&table)), Draft::default());
             let id = clone.id;
             draft.objects.create_table(clone.clone());
@@ -283,6 +304,7 @@ impl State {
             draft.objects.put(ObjectKey::Past(id), Object::Past(state));
             draft.objects.put(ObjectKey::PastDefinition(id), Object::Table(table));
             self.publish(rows, draft)?;
+            plan.spares.get(&source).map_or(Ok(()), |&spare| self.replace_spare(rows, source, spare, id))?;
         }
         Ok(())
     }

@@ -3,15 +3,20 @@
 //! A table's `Unflushed` says which of them a version sees. A flush, a truncation or a drop *retires* the oldest, and they
 //! are erased once the GC watermark has passed that step, as files are.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+    sync::Arc,
+};
 
-use model::{Error, Result, SqlState, TableId, Version};
+use model::{ClusterVersion, Error, Result, SqlState, TableId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Fault, State,
     draft::Draft,
     feed::too_old,
+    loans,
     objects::{NEWEST, Object, ObjectKey},
     rows::{ReadRows, Rows, Space},
 };
@@ -19,6 +24,7 @@ use crate::{
     Limits,
     change::conflict,
     inlined::{Inlined, Page, Tally, Unflushed},
+    records::Records,
 };
 
 /// A page ends once this many pieces of the feed have been looked through, however little of that was wanted.
@@ -38,6 +44,8 @@ struct Copied {
     clone: TableId,
     unflushed: Unflushed,
     is_replicated: bool,
+    /// Before cluster version 10 they are stored again.
+    is_loan: bool,
 }
 
 impl Edits {
@@ -82,16 +90,18 @@ pub(super) fn add(
     Ok(())
 }
 
-/// For a clone. It may pass the limit of all tables, for the few seconds until its flush.
-pub(super) fn copy(
+/// For a clone.
+pub(super) fn share(
     rows: &Rows,
+    base: &Records,
     draft: &mut Draft,
     (source, clone): (TableId, TableId),
     is_replicated: bool,
 ) -> io::Result<()> {
     if let Some(unflushed) = draft.objects.over(rows, NEWEST).unflushed(source)? {
         draft.objects.put(ObjectKey::Unflushed(clone), Object::Unflushed(unflushed));
-        draft.inlined.copied.push(Copied { source, clone, unflushed, is_replicated });
+        let is_loan = draft.cluster_version(base) >= Some(&ClusterVersion::V10);
+        draft.inlined.copied.push(Copied { source, clone, unflushed, is_replicated, is_loan });
     }
     Ok(())
 }
@@ -151,7 +161,11 @@ pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Re
     for (index, retired) in (0..).zip(&edits.retired) {
         rows.write(&Space::Retired.key([version.0, index]), retired)?;
     }
-    for &Copied { source, clone, unflushed, is_replicated } in &edits.copied {
+    for &Copied { source, clone, unflushed, is_replicated, is_loan } in &edits.copied {
+        if is_loan {
+            loans::lend(rows, (source, clone), unflushed, is_replicated)?;
+            continue;
+        }
         let [start, end] = [unflushed.after, unflushed.written].map(|version| key(source, Version(version.0 + 1)));
         rows.visit_mut(&start, &end, |rows, (version, inlined): (Version, Inlined)| {
             rows.write(&key(clone, version), &(version, inlined.copied_to(clone, is_replicated)))
@@ -167,11 +181,27 @@ pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Re
 
 pub(super) fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result<()> {
     let (start, end) = (Space::Retired.key([]), Space::Retired.key([gc_watermark.0 + 1]));
+    let mut freed = BTreeSet::new();
     rows.visit_mut(&start, &end, |rows, Retired { table, through, bytes }| {
+        if loans::retire(rows, table, through, &mut freed)? {
+            return Ok(());
+        }
         rows.erase_between(&key(table, Version(0)), &key(table, Version(through.0 + 1)))?;
         rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? - bytes))
     })?;
+    freed.into_iter().try_for_each(|table| loans::erase_unused(rows, table))?;
     rows.erase_between(&start, &end)
+}
+
+/// Erases what there is of the table's own commits after one version and through another.
+pub(super) fn erase(rows: &mut Rows, table: TableId, after: Version, through: Version) -> io::Result<()> {
+    let commits = between(rows, table, after, through)?;
+    let bytes = commits.map(|commit| Ok(commit?.1.tally().bytes)).sum::<io::Result<u64>>()?;
+    if bytes == 0 {
+        return Ok(());
+    }
+    rows.erase_between(&key(table, Version(after.0 + 1)), &key(table, Version(through.0 + 1)))?;
+    rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? - bytes))
 }
 
 /// Of all tables, retired or not.
@@ -179,6 +209,7 @@ pub fn stored_bytes(rows: &impl ReadRows) -> io::Result<u64> {
     Ok(rows.read(&Space::InlinedBytes.key([]))?.unwrap_or(0))
 }
 
+/// The table's own commits, without those that it has borrowed.
 pub(super) fn between(
     rows: &impl ReadRows,
     table: TableId,
@@ -212,7 +243,7 @@ impl State {
             return Ok(Err(too_old(seen_at)));
         }
         let (mut commits, mut read_bytes, mut bytes) = (Vec::new(), 0, 0);
-        for commit in between(rows, table, after, through)? {
+        for commit in loans::borrowed(rows, table, after, through)?.chain(between(rows, table, after, through)?) {
             let (version, whole) = commit?;
             read_bytes += whole.memory_bytes();
             if let Some(part) = whole.part(|hash| hash.is_within(hashes)) {

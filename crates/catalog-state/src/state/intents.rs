@@ -13,6 +13,7 @@ use super::{
     manifests::{self},
     objects::{NEWEST, ObjectKey, Overlay},
     parts, rights,
+    room::Budget,
     rows::{ReadRows, Rows, Space},
 };
 use crate::{IntentId, change::conflict};
@@ -50,7 +51,7 @@ impl State {
             return Ok(rows.read::<Outcome>(&Space::Outcome.key([intent.0]))?.unwrap_or_else(forgotten)?);
         }
         let mut check = Commit::new(&self.records, self.limits, intent);
-        let added = check.add_all(rows, changes, |_, _| Ok(()));
+        let (added, base) = (check.add_all(rows, changes, |_, _| Ok(())), &self.records);
         // The deletions came before any change that was refused, so their refusal goes first.
         let checked = check.compare_deletions(rows).and(added).and_then(|()| {
             if check.stage.iter().chain(&check.owner).any(|other| !self.ledger.intents.open.contains(other)) {
@@ -63,12 +64,14 @@ impl State {
             super::holds::check(rows, intent, &check, |it| self.ledger.intents.open.contains(&it))?;
             keys::check(rows, intent, &check, self.cluster_version(), |it| self.ledger.intents.open.contains(&it))?;
             rights::check_roles(rows, &self.records, &check.draft, check.stage.is_some())?;
-            Ok(self.ledger.usage.after(rows, &check.draft.objects, self.limits)??)
+            let usage = self.ledger.usage.after(rows, &check.draft.objects, self.limits)??;
+            Ok((usage, Budget::after(rows, base, &check)?))
         });
         let outcome = match Fault::sort(checked)? {
-            Ok(usage) => {
+            Ok((usage, mut budget)) => {
                 self.ledger.usage = usage;
-                let (history, start_over) = (super::history::Plan::of(rows, &check)?, check.start_over());
+                let (history, start_over) = (super::history::Plan::of(rows, &check, &mut budget)?, check.start_over());
+                budget.record(rows)?;
                 self.follow_plan(rows, &history)?;
                 let mut commit = start_over(&self.records);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);

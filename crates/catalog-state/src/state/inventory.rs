@@ -11,6 +11,7 @@ pub struct Inventory {
     /// The members that no other node has replaced.
     pub(super) nodes_with_disks: BTreeSet<NodeId>,
     pub(super) active_nodes: BTreeSet<NodeId>,
+    pub(super) draining_nodes: BTreeSet<NodeId>,
 }
 
 impl State {
@@ -20,6 +21,7 @@ impl State {
         let those = |state| latest.members(&self.records).filter(|it| it.state == state).map(|it| it.id).collect();
         Inventory {
             active_nodes: those(MemberState::Active),
+            draining_nodes: those(MemberState::Draining),
             shards: latest.shards(&self.records).cloned().collect(),
             nodes_with_disks: members.map(|member| member.id).collect(),
         }

@@ -8,6 +8,7 @@ use std::io;
 
 use itertools::Itertools;
 use model::{Replica, ShardId, TableId, Version};
+use redb::ReadableTable;
 use serde::{Deserialize, Serialize};
 
 use super::rows::{ReadRows, Rows, Space, successor};
@@ -108,6 +109,13 @@ fn visit_table(
 ) -> io::Result<()> {
     let [start, end] = [0, 1].map(|next| Space::Listing.key([manifest.number(), u64::from(table.0) + next]));
     rows.visit_mut(&start, &end, visit)
+}
+
+/// The size of the table's listings that have not been removed.
+pub fn stored_bytes(rows: &Rows, manifest: ManifestId, table: TableId) -> io::Result<u64> {
+    let [start, end] = [0, 1].map(|next| Space::Listing.key([manifest.number(), u64::from(table.0) + next]));
+    let listings = rows.0.range(&start[..]..&end[..]).map_err(io::Error::other)?;
+    listings.map(|row| Ok(row.map_err(io::Error::other)?.1.value().len() as u64)).sum()
 }
 
 fn visit_shard(

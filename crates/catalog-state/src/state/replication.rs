@@ -51,10 +51,11 @@ impl Inventory {
                 let segment = listing?.1.segment;
                 // A derived table is listed only if it has lost a file, and then its shards are sound all the same.
                 // So is a past state. No drain waits for a node that has the last copy of one, and is down.
+                // But one that is only taken for lost may return with it.
                 let is_past = past.contains(&segment.table);
                 let is_derived = is_past || derived.contains_key(&segment.table);
                 let is_gone =
-                    |it: &Replica| is_past && !self.active_nodes.contains(&it.node) && down.contains(&it.node);
+                    |it: &Replica| is_past && self.draining_nodes.contains(&it.node) && down.contains(&it.node);
                 if is_derived && !segment.holders.iter().any(|holder| has_its_disk(&holder) && !is_gone(holder)) {
                     report.tables.entry(segment.table).or_default().lost += 1;
                     continue;

@@ -67,6 +67,12 @@ pub enum Space {
     InlinedBytes = 42,
     /// Table, version.
     Log = 43,
+    /// Borrower, version: a loan of inlined commits. Only voters have this and the next two.
+    Borrowed = 44,
+    /// Lender, version, borrower: the same.
+    Lent = 45,
+    /// Table: the version through which only loans keep its inlined commits.
+    RetiredOnLoan = 46,
     /// Table. Only voters have it.
     KeyTurn = 48,
     /// Table. Only voters have it.
@@ -75,6 +81,12 @@ pub enum Space {
     Readable = 56,
     /// Table: when its state began. Without a table, the time of the last commit. Only voters have it.
     Began = 72,
+    /// The time from which the catalog's was last set back. Only voters have this and the next two.
+    RepeatedUntil = 73,
+    /// What the latest commits have taken of the voters' disks.
+    Spent = 74,
+    /// Table: its spare state.
+    Spare = 75,
 }
 
 impl Space {

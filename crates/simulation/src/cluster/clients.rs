@@ -16,6 +16,9 @@ use super::{Cluster, PATIENCE, PRESENT};
 /// When a statement ended, and its last rows. It stays empty if the node dies first.
 pub type Reply = Arc<OnceLock<(Duration, Result<Vec<Vec<Value>>>)>>;
 
+/// A statement that waits as a COMMIT does, while the cluster `holds_commits`.
+pub const PAUSE: &str = "SHOW search_path";
+
 impl Cluster {
     /// Runs the statements in a new session. The node must be up. A COPY is sent the last batch that was selected.
     pub fn submit(&mut self, machine: usize, text: &str) -> Reply {
@@ -40,7 +43,9 @@ impl Cluster {
                 };
                 let (mut rows, mut last_batch) = (Vec::new(), None);
                 for statement in &statements {
-                    if let Some(SessionCommand::Commit) = statement.session_command() {
+                    if matches!(statement.session_command(), Some(SessionCommand::Commit))
+                        || statement.text().trim() == PAUSE
+                    {
                         let _ = held.wait_for(|held| !held).await;
                     }
                     match session.execute(statement, &[]).await? {

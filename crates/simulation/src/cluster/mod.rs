@@ -18,7 +18,7 @@ use session::Engine;
 use tokio::sync::watch;
 use transport::Transport;
 
-pub use self::clients::Reply;
+pub use self::clients::{PAUSE, Reply};
 use crate::{
     disk,
     network::{Arrival, Network, Pipe},
@@ -423,7 +423,7 @@ impl Cluster {
         node.process.runtime.spawn(async move { catalog::write_off(&transport, address(told), address(gone)).await });
     }
 
-    pub fn move_wall_clock(&mut self, machine: usize, by: fn(Duration) -> Duration) {
+    pub fn move_wall_clock(&mut self, machine: usize, by: impl FnOnce(Duration) -> Duration) {
         self.machines[machine - 1].wall_clock_start = by(self.machines[machine - 1].wall_clock_start);
     }
 

@@ -1,0 +1,146 @@
+//! The leader keeps asking the voters for their clocks and their free space, and gives each commit a `Decision` from those.
+
+use std::{collections::BTreeMap, convert::Infallible, path::Path, time::Duration};
+
+use catalog_copy::{node::CatalogNode, now_micros, protocol::Request};
+use catalog_state::{Change, Decision, VoterRoom, state::Command};
+use futures::future::join_all;
+use memory::DiskSpace;
+use model::{ClusterVersion, NodeId};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{clock::Clock, disk::blocking, verdicts::call, voter::Voter};
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+/// A later answer says too little about the voter's clock. A new leader's first commits wait this long for the answers.
+const ANSWER_WITHIN: Duration = Duration::from_millis(500);
+
+/// What a disk had free says nothing after this long.
+const ROOM_KNOWN_FOR: Duration = Duration::from_secs(10);
+
+/// One voter's full disk does not cost small tables their history while a majority has room.
+const SMALL_STATES_BYTES: u64 = 4 << 20;
+
+/// The answer to `Request::Gauges`.
+#[derive(Serialize, Deserialize)]
+pub struct Gauges {
+    wall_micros: i64,
+    disk: Option<Free>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Free {
+    bytes: u64,
+    /// Half of the disk's reserve is only for commits that make room.
+    growth_bytes: u64,
+}
+
+/// What the leader has heard.
+#[derive(Default)]
+pub struct Survey {
+    /// The start of the steady clock, and of the first survey.
+    began: Option<Instant>,
+    clock: Clock,
+    disks: BTreeMap<NodeId, (Free, Instant)>,
+}
+
+impl Survey {
+    fn steady_micros(&mut self, at: Instant) -> i64 {
+        (at - *self.began.get_or_insert(at)).as_micros() as i64
+    }
+
+    /// The steady clock and the wall clock. A thread that is put aside between the two would see a jump.
+    fn read_clocks(&mut self) -> (i64, i64) {
+        let read = |_| {
+            let (before, wall) = (Instant::now(), now_micros());
+            (before.elapsed(), before, wall)
+        };
+        let (_, steady, wall) = [0, 1].map(read).into_iter().min().expect("there are two");
+        (self.steady_micros(steady), wall)
+    }
+
+    fn room(&self, own: Option<Free>) -> VoterRoom {
+        let known = self.disks.values().filter(|(_, at)| at.elapsed() < ROOM_KNOWN_FOR).map(|(free, _)| *free);
+        let mut disks = Vec::from_iter(known.chain(own));
+        disks.sort_by_key(|free| free.growth_bytes);
+        let Some(fullest) = disks.first() else { return VoterRoom::UNLIMITED };
+        let usual = disks[(disks.len() - 1) / 2];
+        let history_bytes = fullest.growth_bytes.max(usual.growth_bytes.min(SMALL_STATES_BYTES));
+        VoterRoom { free_bytes: usual.bytes, growth_bytes: usual.growth_bytes, history_bytes }
+    }
+}
+
+impl Voter {
+    /// No answer waits for the disk, which may hang.
+    pub(super) async fn watch_free_space(&self, dir: &Path) -> Infallible {
+        loop {
+            let dir = dir.to_owned();
+            let space = blocking(move || DiskSpace::of(&dir)).await.ok();
+            let free = |space: DiskSpace| Free { bytes: space.free_bytes, growth_bytes: space.catalog_growth_bytes() };
+            *self.free_space.lock() = space.map(free);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    pub(super) fn gauges(&self) -> Gauges {
+        Gauges { wall_micros: now_micros(), disk: *self.free_space.lock() }
+    }
+
+    pub(super) async fn survey_voters(&self, node: &CatalogNode) -> Infallible {
+        let mut applied = self.machine.applied();
+        let _ = applied.wait_for(|applied| applied.cluster_version >= ClusterVersion::V10).await;
+        loop {
+            let others = Vec::from_iter(self.raft.voter_ids().filter(|&voter| voter != node.id));
+            {
+                let survey = &mut self.office.lock().survey;
+                survey.clock.set_voters(&others);
+                survey.disks.retain(|voter, _| others.contains(voter));
+            }
+            let ask = async |&voter: &NodeId| {
+                let asked = self.office.lock().survey.steady_micros(Instant::now());
+                let Gauges { wall_micros, disk } = call(node, voter, &Request::Gauges, ANSWER_WITHIN).await?;
+                let (survey, now) = (&mut self.office.lock().survey, Instant::now());
+                let answered = survey.steady_micros(now);
+                survey.clock.hear(voter, wall_micros, asked..=answered);
+                survey.disks.insert(voter, (disk?, now))
+            };
+            join_all(others.iter().map(ask)).await;
+            // A jump of the clocks is timed from when it is first seen.
+            self.certain_time();
+            sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// The catalog's time, if this voter leads and may erase something for its age on the strength of it.
+    pub fn certain_time(&self) -> Option<i64> {
+        self.is_leader().then_some(())?;
+        let survey = &mut self.office.lock().survey;
+        let (steady, wall) = survey.read_clocks();
+        survey.clock.certain_time(steady, wall)
+    }
+
+    /// Adds the decision if the command is a commit, which must then go into the log at once.
+    pub(super) async fn decide(&self, command: &mut Command) {
+        let Command::Commit { changes, .. } = command else { return };
+        if self.machine.applied().borrow().cluster_version < ClusterVersion::V10 {
+            return;
+        }
+        let decision = loop {
+            if let Some(decision) = self.decision() {
+                break decision;
+            }
+            sleep(Duration::from_millis(2)).await;
+        };
+        changes.last_part.push(Change::Decided(decision));
+    }
+
+    /// None while a new leader has yet to hear the others.
+    fn decision(&self) -> Option<Decision> {
+        let (survey, own) = (&mut self.office.lock().survey, *self.free_space.lock());
+        let (steady, wall) = survey.read_clocks();
+        let is_ready = steady >= ANSWER_WITHIN.as_micros() as i64 || survey.clock.has_heard_enough(steady, wall);
+        is_ready.then(|| Decision { time: survey.clock.stamp(steady, wall), room: survey.room(own) })
+    }
+}
