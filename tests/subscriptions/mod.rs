@@ -2,7 +2,11 @@
 
 mod changes;
 mod commands;
+mod drifts;
 mod faults;
+mod histories;
+mod identities;
+mod progress;
 mod stops;
 
 use std::{
@@ -21,6 +25,10 @@ const PASSWORD: &str = "swordfish of the source";
 
 /// `postgres` needs no password. Subscriptions log in as `reader`, who does.
 const ACCESS: &str = "host all postgres samehost trust\nhost all reader samehost scram-sha-256\n";
+
+/// With room for the subscriptions of a full cluster, and as many of PostgreSQL's own.
+const SETTINGS: &str = "-c wal_level=logical -c max_wal_senders=150 -c max_replication_slots=150 -c max_worker_processes=110 \
+    -c max_logical_replication_workers=100 -c wal_retrieve_retry_interval=200ms";
 
 /// It has a publication `p` of all tables.
 struct Source {
@@ -43,7 +51,11 @@ impl Source {
 
     fn restart(&self, mode: &str) {
         self.server.stop(mode).unwrap();
-        self.server.start_again(&format!("-h {} -p {PORT} -c wal_level=logical", self.host)).unwrap();
+        self.start_again();
+    }
+
+    fn start_again(&self) {
+        self.server.start_again(&format!("-h {} -p {PORT} {SETTINGS}", self.host)).unwrap();
     }
 
     fn dsn(&self) -> String {
@@ -107,6 +119,12 @@ impl Pair {
             rows == expected
         })
         .await;
+    }
+
+    /// Skips what the error names.
+    async fn skip(&self, error: &str) {
+        let (_, rest) = error.split_once("finished at ").or(error.split_once("lsn = '")).unwrap();
+        self.ours.run(&format!("ALTER SUBSCRIPTION s SKIP (lsn = '{}')", rest.trim_end_matches("')."))).await;
     }
 
     /// Waits until the subscription has stopped with an error that has this text, and gives all of the error.

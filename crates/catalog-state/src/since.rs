@@ -90,7 +90,7 @@ impl Change {
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
-            Self::Subscription(_) => ClusterVersion::V8,
+            Self::Subscription(change) => change.since(),
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }
     }

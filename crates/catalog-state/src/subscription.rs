@@ -1,9 +1,12 @@
 //! Subscriptions to PostgreSQL's publications, and how far each has got.
 
+mod table;
+
 use std::{fmt, str::FromStr, sync::Arc};
 
-use model::{Error, FullName, Result, SqlState};
+use model::{ClusterVersion, Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
+pub use table::{Baseline, SeenColumn, SeenPart, SourceColumn, SubscribedTable};
 
 use crate::change::conflict;
 
@@ -13,9 +16,28 @@ const MAX_SUBSCRIPTIONS: usize = 32;
 /// A definition is one value in the catalog. This is enough for about 40,000 columns.
 const MAX_DEFINITION_BYTES: usize = 1 << 20;
 
+/// The same, if its tables have baselines. Those name each column again, and each partition.
+const MAX_BYTES_WITH_BASELINES: usize = 3 << 20;
+
 /// A place in the source's write-ahead log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lsn(pub u64);
+
+/// How far a subscription has got.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Position {
+    pub lsn: Lsn,
+    /// None if it has not advanced since cluster version 10.
+    pub witness: Option<Witness>,
+}
+
+/// What the source has sent from `at` up to a position. One that sends anything else there has another history.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Witness {
+    pub at: Lsn,
+    /// The time of the only transaction, whose commit record begins at `at`. None if there was none.
+    pub commit_micros: Option<i64>,
+}
 
 /// Its position is kept apart, since that changes with every commit. The tables hold exactly those of the source's
 /// transactions whose commit records begin before the position.
@@ -47,22 +69,6 @@ pub struct SourceAddress {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SubscribedTable {
-    /// These three are the source's.
-    pub oid: u32,
-    pub name: FullName,
-    pub columns: Vec<SourceColumn>,
-    pub is_copied: bool,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct SourceColumn {
-    pub name: String,
-    pub type_oid: u32,
-    pub type_modifier: i32,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SubscriptionChange {
     pub name: String,
     /// That of the subscription which is meant.
@@ -82,6 +88,14 @@ pub enum SubscriptionAction {
         to: Lsn,
         tables: Option<Vec<SubscribedTable>>,
     },
+    /// As `Advance`, but it may also stay where it is.
+    AdvanceWith {
+        generation: u64,
+        from: Lsn,
+        to: Lsn,
+        tables: Option<Vec<SubscribedTable>>,
+        witness: Witness,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,22 +112,29 @@ pub enum SubscriptionAlteration {
     },
     /// The source's system, and the position of the slot. It is passed over unless this is the first contact.
     Meet(u64, Lsn),
+    /// As `Refresh`, but the tables are taken as they are given. Only one that has been copied since the admin saw it among
+    /// the `due` ones keeps its entry.
+    Relist {
+        tables: Vec<SubscribedTable>,
+        at: Lsn,
+        due: Vec<u32>,
+    },
 }
 
 impl SubscriptionChange {
     /// What becomes of the subscription of its name, and of that one's position. `count` is the number of all.
     pub fn outcome(
         &self,
-        old: Option<(Arc<Subscription>, Lsn)>,
+        old: Option<(Arc<Subscription>, Position)>,
         count: usize,
-    ) -> Result<Option<(Arc<Subscription>, Lsn)>> {
+    ) -> Result<Option<(Arc<Subscription>, Position)>> {
         let name = &self.name;
         let (mut subscription, mut position) = match (&self.action, old) {
             (SubscriptionAction::Create(..), Some(_)) => return Err(subscription_taken(name)),
             (SubscriptionAction::Create(..), None) if count >= MAX_SUBSCRIPTIONS => {
                 return Err(too_much(format!("a cluster can have at most {MAX_SUBSCRIPTIONS} subscriptions")));
             }
-            (SubscriptionAction::Create(new, position), None) => (Arc::new(new.clone()), *position),
+            (SubscriptionAction::Create(new, position), None) => (Arc::new(new.clone()), Position::from(*position)),
             (_, Some(old)) if old.0.id == self.id => old,
             _ => return Err(conflict(&format!("subscription \"{name}\" was dropped by another statement"))),
         };
@@ -121,22 +142,60 @@ impl SubscriptionChange {
             SubscriptionAction::Create(..) => {}
             SubscriptionAction::Drop => return Ok(None),
             SubscriptionAction::Alter(SubscriptionAlteration::Meet(system, at)) if subscription.system.is_none() => {
-                (Arc::make_mut(&mut subscription).system, position) = (Some(*system), *at)
+                (Arc::make_mut(&mut subscription).system, position) = (Some(*system), Position::from(*at))
             }
             SubscriptionAction::Alter(alteration) => Arc::make_mut(&mut subscription).alter(alteration)?,
-            SubscriptionAction::Advance { generation, from, to, tables } => {
-                if (*generation, *from) != (subscription.generation, position) || to <= from {
+            SubscriptionAction::Advance { generation, from, to, tables }
+            | SubscriptionAction::AdvanceWith { generation, from, to, tables, .. } => {
+                let witness = match self.action {
+                    SubscriptionAction::AdvanceWith { witness, .. } => Some(witness),
+                    _ => None,
+                };
+                let is_forward = to > from || to == from && witness.is_some();
+                if (*generation, *from) != (subscription.generation, position.lsn) || !is_forward {
                     return Err(conflict(&format!("subscription \"{name}\" was altered or advanced meanwhile")));
                 }
-                position = *to;
+                position = Position { lsn: *to, witness };
                 let Some(tables) = tables else { return Ok(Some((subscription, position))) };
                 Arc::make_mut(&mut subscription).tables = tables.clone();
             }
         }
-        if model::encoded_len(&subscription) > MAX_DEFINITION_BYTES {
+        let most_bytes =
+            if has_baselines(&subscription.tables) { MAX_BYTES_WITH_BASELINES } else { MAX_DEFINITION_BYTES };
+        if model::encoded_len(&subscription) > most_bytes {
             return Err(too_much(format!("the tables of subscription \"{name}\" have too many columns")));
         }
         Ok(Some((subscription, position)))
+    }
+
+    pub(crate) fn since(&self) -> ClusterVersion {
+        use {SubscriptionAction as Action, SubscriptionAlteration as Alteration};
+        let is_new = match &self.action {
+            Action::Create(Subscription { tables, .. }, _) | Action::Alter(Alteration::Refresh { tables, .. }) => {
+                has_baselines(tables)
+            }
+            Action::Advance { tables, .. } => tables.as_deref().is_some_and(has_baselines),
+            Action::AdvanceWith { .. } | Action::Alter(Alteration::Relist { .. }) => true,
+            Action::Drop
+            | Action::Alter(
+                Alteration::Enable(_)
+                | Alteration::Source(_)
+                | Alteration::Slot(_)
+                | Alteration::Skip(_)
+                | Alteration::Meet(..),
+            ) => false,
+        };
+        if is_new { ClusterVersion::V10 } else { ClusterVersion::V8 }
+    }
+}
+
+fn has_baselines(tables: &[SubscribedTable]) -> bool {
+    tables.iter().any(|table| table.baseline.is_some())
+}
+
+impl From<Lsn> for Position {
+    fn from(lsn: Lsn) -> Self {
+        Self { lsn, witness: None }
     }
 }
 
@@ -160,6 +219,13 @@ impl Subscription {
                 let copied =
                     std::collections::BTreeSet::from_iter(old.iter().filter(|it| it.is_copied).map(|it| it.oid));
                 self.tables.iter_mut().for_each(|table| table.is_copied |= copied.contains(&table.oid));
+                self.refreshed_at = *at;
+            }
+            SubscriptionAlteration::Relist { tables, at, due } => {
+                let old = std::mem::replace(&mut self.tables, tables.clone());
+                for copied in old.into_iter().filter(|it| it.is_copied && due.contains(&it.oid)) {
+                    self.tables.iter_mut().filter(|it| it.oid == copied.oid).for_each(|it| *it = copied.clone());
+                }
                 self.refreshed_at = *at;
             }
         }
@@ -195,16 +261,24 @@ fn too_much(message: String) -> Error {
 
 #[cfg(test)]
 mod tests {
+    use model::FullName;
+
     use super::*;
 
-    fn apply(old: &(Arc<Subscription>, Lsn), action: SubscriptionAction) -> Result<(Arc<Subscription>, Lsn)> {
+    fn apply(old: &(Arc<Subscription>, Position), action: SubscriptionAction) -> Result<(Arc<Subscription>, Position)> {
         let change = SubscriptionChange { name: "s".into(), id: 7, action };
         change.outcome(Some(old.clone()), 1).map(Option::unwrap)
     }
 
     #[test]
     fn only_one_of_two_appliers_advances_and_none_after_an_alter() {
-        let table = |oid, is_copied| SubscribedTable { oid, name: FullName::public("t"), columns: vec![], is_copied };
+        let table = |oid, is_copied| SubscribedTable {
+            oid,
+            name: FullName::public("t"),
+            columns: vec![],
+            is_copied,
+            baseline: None,
+        };
         let subscription = Subscription {
             id: 7,
             generation: 0,
@@ -221,16 +295,23 @@ mod tests {
             let tables = Some(vec![table(1, true)]);
             SubscriptionAction::Advance { generation, from: Lsn(from), to: Lsn(to), tables }
         };
-        let first = apply(&(Arc::new(subscription.clone()), Lsn(10)), advance(0, 10, 20)).unwrap();
+        let first = apply(&(Arc::new(subscription.clone()), Lsn(10).into()), advance(0, 10, 20)).unwrap();
         assert_eq!(apply(&first, advance(0, 10, 30)).unwrap_err().state, SqlState::SERIALIZATION_FAILURE);
         assert!(apply(&first, advance(0, 20, 20)).is_err());
-        assert!(apply(&(Arc::new(Subscription { id: 8, ..subscription }), Lsn(10)), advance(0, 10, 20)).is_err());
+        assert!(
+            apply(&(Arc::new(Subscription { id: 8, ..subscription }), Lsn(10).into()), advance(0, 10, 20)).is_err()
+        );
 
         // The admin listed the tables before the copy committed.
         let refresh = SubscriptionAlteration::Refresh { tables: vec![table(1, false), table(2, false)], at: Lsn(25) };
         let refreshed = apply(&first, SubscriptionAction::Alter(refresh)).unwrap();
         assert_eq!(refreshed.0.tables, [table(1, true), table(2, false)]);
         assert!(apply(&refreshed, advance(0, 20, 30)).is_err());
-        assert_eq!(apply(&refreshed, advance(1, 20, 30)).unwrap().1.to_string().parse(), Ok(Lsn(30)));
+        assert_eq!(apply(&refreshed, advance(1, 20, 30)).unwrap().1.lsn.to_string().parse(), Ok(Lsn(30)));
+
+        for (due, is_copied) in [(vec![1], true), (vec![], false)] {
+            let relist = SubscriptionAlteration::Relist { tables: vec![table(1, false)], at: Lsn(25), due };
+            assert_eq!(apply(&first, SubscriptionAction::Alter(relist)).unwrap().0.tables, [table(1, is_copied)]);
+        }
     }
 }

@@ -144,6 +144,17 @@ impl Transaction {
         Ok((self.peek(node).await?, lent))
     }
 
+    /// Makes the other writers of these tables wait until it ends, but each only for so long. It must come before the first
+    /// statement, so that the snapshot has all that they have written.
+    pub async fn hold_writers(&mut self, node: &Coordinator, tables: &[TableId], longest: Duration) -> Result<()> {
+        let intent = self.intent.insert(node.catalog.begin_write().await?);
+        for &table in tables {
+            keys::ask_others_to_wait(node, intent, Change::HoldWriters { table, millis: longest.as_millis() as u32 })
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Opens its intent. It takes the snapshot too, unless there is one or it must first wait for a turn.
     async fn begin_writing(&mut self, node: &Coordinator, user: &str) -> Result<Option<Ticket>> {
         let begin = async {

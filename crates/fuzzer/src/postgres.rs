@@ -63,13 +63,18 @@ impl PrivatePostgres {
 
     /// Writes a file of its data directory, which only the server may read.
     pub fn write_file(&self, name: &str, text: &str) -> Result<()> {
-        let path = self.path().join("data").join(name);
+        let path = self.data().join(name);
         fs::write(&path, text)?;
         fs::set_permissions(&path, PermissionsExt::from_mode(0o600))?;
         if self.as_nobody {
             chown(&path, Some(NOBODY), Some(NOBODY))?;
         }
         Ok(())
+    }
+
+    /// Its data directory.
+    pub fn data(&self) -> PathBuf {
+        self.path().join("data")
     }
 
     pub fn dsn(&self) -> String {
@@ -87,7 +92,7 @@ impl PrivatePostgres {
 
     fn run(&self, program: &str, arguments: &[&str]) -> Result<()> {
         let mut command = Command::new(self.programs.join(program));
-        command.args(arguments).env("PGDATA", self.path().join("data")).env_remove("PGPORT").current_dir(self.path());
+        command.args(arguments).env("PGDATA", self.data()).env_remove("PGPORT").current_dir(self.path());
         if self.as_nobody {
             command.uid(NOBODY).gid(NOBODY);
         }

@@ -6,10 +6,15 @@ use std::{collections::HashMap, sync::Arc};
 
 use model::{Error, Result, SqlState};
 
-use crate::source::pgoutput::{Field, Relation, RowChange, Tuple};
+use crate::{
+    identity::{Identity, Kind},
+    source::pgoutput::{Field, Relation, RowChange, Tuple},
+};
 
 pub struct Fold {
     pub relation: Arc<Relation>,
+    /// That of all its changes.
+    pub identity: Arc<Identity>,
     rows: Vec<Row>,
     /// For each identity, the last of the rows that have it now.
     latest: HashMap<Tuple, usize>,
@@ -25,8 +30,26 @@ pub struct Row {
 }
 
 impl Fold {
-    pub fn new(relation: Arc<Relation>) -> Self {
-        Self { relation, rows: Vec::new(), latest: HashMap::new() }
+    pub fn new(relation: Arc<Relation>, identity: Arc<Identity>) -> Self {
+        Self { relation, identity, rows: Vec::new(), latest: HashMap::new() }
+    }
+
+    /// If not, it must be written first. A partial identity that one of its own rows has got may also be that of a row of the
+    /// table, which only a write can count.
+    pub fn can_take(&self, change: &RowChange, identity: &Identity) -> bool {
+        let named = match change {
+            RowChange::Insert(_) => return true,
+            RowChange::Update { old, new } => old.as_ref().unwrap_or(new),
+            RowChange::Delete(old) => old,
+        };
+        let is_doubtful = || {
+            let named = self.identity_of(named);
+            self.latest
+                .get(&named)
+                .map(|&at| &self.rows[at])
+                .is_some_and(|row| row.twin.is_some() || row.old != Some(named))
+        };
+        *identity == *self.identity && !(identity.kind == Kind::Partial && is_doubtful())
     }
 
     /// Gives the bytes of the values that it has copied.
@@ -45,7 +68,7 @@ impl Fold {
                 let (bytes, at) = (identity.bytes(), self.take(identity));
                 if has_kept(&new) {
                     // Of an old tuple, only the identity has values.
-                    let is_sent = |place| self.relation.identity.contains(&place);
+                    let is_sent = |place| self.identity.places.contains(&place);
                     new = old.iter().fold(new, |new, old| filled(&new, old, is_sent));
                     new = self.rows[at].new.iter().fold(new, |new, earlier| filled(&new, earlier, |_| true));
                 }
@@ -61,7 +84,7 @@ impl Fold {
         }
         let identity = self.identity_of(&new);
         let bytes = old_bytes + identity.bytes();
-        if !self.relation.identity.is_empty() {
+        if !self.identity.places.is_empty() {
             self.rows[at].twin = self.latest.insert(identity, at);
         }
         self.rows[at].new = Some(new);
@@ -84,10 +107,10 @@ impl Fold {
     }
 
     fn identity_of(&self, tuple: &Tuple) -> Tuple {
-        if self.relation.has_full_identity {
+        if self.identity.kind == Kind::Whole {
             tuple.clone()
         } else {
-            Tuple::of(tuple.fields_at(&self.relation.identity))
+            Tuple::of(tuple.fields_at(&self.identity.places))
         }
     }
 
@@ -159,8 +182,11 @@ mod tests {
             (0..20).for_each(|_| drop(random_change(dice, &mut table, is_full)));
             let columns = vec![SourceColumn { name: String::new(), type_oid: 25, type_modifier: -1 }; 2];
             let (name, identity) = (FullName::public("t"), if is_full { vec![0, 1] } else { vec![0] });
-            let mut fold =
-                Fold::new(Arc::new(Relation { oid: 1, name, columns, identity, has_full_identity: is_full }));
+            let key = Identity { places: identity.clone(), kind: if is_full { Kind::Whole } else { Kind::Unique } };
+            let mut fold = Fold::new(
+                Arc::new(Relation { oid: 1, name, columns, identity, has_full_identity: is_full }),
+                Arc::new(key),
+            );
             let (mut ours, mut added) = (table.clone(), Vec::new());
             (0..seed % 50)
                 .filter_map(|_| random_change(dice, &mut table, is_full))

@@ -8,16 +8,26 @@ use coordinator::Coordinator;
 use memory::TheNode;
 use model::interrupt;
 use system::System;
-use tokio::{runtime::Handle, time::sleep};
+use tokio::{runtime::Handle, sync::Semaphore, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{applier::Applier, target::Node};
+use crate::{applier::Applier, source::LargeRows, target::Node};
 
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
+/// A node runs one first copy at once for each such part of its pool, but at least and at most so many.
+const POOL_BYTES_PER_COPY: usize = 32 << 20;
+const COPIES: [usize; 2] = [2, 8];
+
 /// It goes on for as long as `threads` do, on which it decodes and plans.
 pub fn start(coordinator: Arc<Coordinator>, system: Arc<System>, threads: &Handle) {
-    memory::spawn_on(threads, TheNode, keep(Node { coordinator, system }));
+    let pool_bytes = coordinator.governor.pool_bytes();
+    let copies = Arc::new(Semaphore::new((pool_bytes / POOL_BYTES_PER_COPY).clamp(COPIES[0], COPIES[1])));
+    memory::spawn_on(
+        threads,
+        TheNode,
+        keep(Node { coordinator, system, copies, large_rows: LargeRows::new(pool_bytes) }),
+    );
 }
 
 async fn keep(node: Node) -> Infallible {

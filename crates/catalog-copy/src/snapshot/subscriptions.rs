@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use catalog_state::{
     state::objects::{Kind, ObjectKey},
-    subscription::{Lsn, Subscription, SubscriptionChange},
+    subscription::{Position, Subscription, SubscriptionChange},
 };
 use model::Result;
 
@@ -10,7 +10,7 @@ use super::Snapshot;
 
 impl Snapshot {
     /// With its position.
-    pub fn subscription(&self, name: &str) -> Option<(Arc<Subscription>, Lsn)> {
+    pub fn subscription(&self, name: &str) -> Option<(Arc<Subscription>, Position)> {
         self.read(|objects| objects.subscription(name))
     }
 

@@ -99,6 +99,8 @@ pub enum Object {
     Subscription(Arc<crate::subscription::Subscription>),
     Position(crate::subscription::Lsn),
     Past(model::history::PastState),
+    /// In place of a `Position`.
+    WitnessedPosition(crate::subscription::Lsn, crate::subscription::Witness),
 }
 
 /// From this version on, the key has this object, or none.

@@ -7,13 +7,16 @@ use super::{
     objects::{Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
     rows::{ReadRows, Rows},
 };
-use crate::subscription::{Lsn, Subscription, SubscriptionChange};
+use crate::subscription::{Position, Subscription, SubscriptionChange};
 
 impl<R: ReadRows> Objects<'_, R> {
-    pub fn subscription(&self, name: &str) -> io::Result<Option<(Arc<Subscription>, Lsn)>> {
+    pub fn subscription(&self, name: &str) -> io::Result<Option<(Arc<Subscription>, Position)>> {
         Ok(match (self.get(&ObjectKey::Subscription(name.into()))?, self.get(&ObjectKey::Position(name.into()))?) {
             (Some(Object::Subscription(subscription)), Some(Object::Position(position))) => {
-                Some((subscription, position))
+                Some((subscription, position.into()))
+            }
+            (Some(Object::Subscription(subscription)), Some(Object::WitnessedPosition(lsn, witness))) => {
+                Some((subscription, Position { lsn, witness: Some(witness) }))
             }
             _ => None,
         })
@@ -22,14 +25,20 @@ impl<R: ReadRows> Objects<'_, R> {
 
 impl Overlay {
     /// The definition is written only if it has changed, since it goes to every node.
-    pub fn set_subscription(&mut self, name: &str, old: Option<&Subscription>, new: Option<(Arc<Subscription>, Lsn)>) {
+    pub fn set_subscription(
+        &mut self,
+        name: &str,
+        old: Option<&Subscription>,
+        new: Option<(Arc<Subscription>, Position)>,
+    ) {
         let keys = [ObjectKey::Subscription(name.into()), ObjectKey::Position(name.into())];
         let Some((subscription, position)) = new else { return keys.into_iter().for_each(|key| self.remove(key)) };
         let [definition_key, position_key] = keys;
         if old != Some(&*subscription) {
             self.put(definition_key, Object::Subscription(subscription));
         }
-        self.put(position_key, Object::Position(position));
+        let Position { lsn, witness } = position;
+        self.put(position_key, witness.map_or(Object::Position(lsn), |it| Object::WitnessedPosition(lsn, it)));
     }
 }
 

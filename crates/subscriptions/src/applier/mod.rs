@@ -1,18 +1,25 @@
 //! Follows one subscription until it is dropped: connects, copies what is new, streams, and after any failure starts again
 //! from the position in the catalog.
 
+mod copying;
 mod round;
 mod streaming;
+mod tables;
+mod watch;
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use catalog::subscription::{Lsn, SubscribedTable, Subscription, SubscriptionAction, SubscriptionChange};
+use catalog::subscription::{Lsn, Position, Subscription, SubscriptionAction, SubscriptionChange, Witness};
 use memory::Account;
-use model::{Error, Result, SqlState, interrupt};
+use model::{ClusterVersion, Error, Result, SqlState, interrupt};
 use system::{Following, FollowingState};
 use timeouts::Deadline;
 use tokio::time::{Instant, sleep};
 
+use self::{
+    streaming::Start,
+    watch::{Stop, Watch},
+};
 use crate::{
     source::{Address, Connection, Stream},
     target::{Node, Target},
@@ -32,6 +39,16 @@ pub struct Applier {
     has_changed_tables: bool,
     /// That in the catalog.
     position: Lsn,
+    /// For the position that the open transaction would leave.
+    witness: Witness,
+    /// The cluster's version has them, and witnesses.
+    keeps_baselines: bool,
+    /// A drift that the stream has shown, which the next attempt halts at.
+    suspected: Option<Stop>,
+    /// New tables wait until the others have got so far.
+    catch_up_to: Lsn,
+    /// The snapshot of the tables that the open transaction has copied.
+    joins_at: Option<Lsn>,
     target: Target,
     account: Account,
     /// The source's transactions that the open one has begun to take, and the start of the last one's commit record.
@@ -54,6 +71,11 @@ impl Applier {
             subscription: subscription.clone(),
             has_changed_tables: false,
             position: Lsn(0),
+            witness: Witness { at: Lsn(0), commit_micros: None },
+            keeps_baselines: false,
+            suspected: None,
+            catch_up_to: Lsn(0),
+            joins_at: None,
             taken: Default::default(),
             narrowed: None,
             resumed: Instant::now(),
@@ -65,17 +87,20 @@ impl Applier {
         self.report(|_| {});
         loop {
             let outcome = Box::pin(self.attempt()).await;
-            self.target = Target::new(self.node.clone());
+            self.target.restart(outcome.as_ref().err());
             if let Err(error) = outcome {
                 sleep(self.after_failure(error)).await;
             }
         }
     }
 
-    /// It ends without an error once it has tables to copy.
+    /// It ends without an error once it has tables to copy, or has found a drift.
     async fn attempt(&mut self) -> Result<()> {
-        (self.taken, self.resumed) = (Default::default(), Instant::now());
-        let (subscription, position) = self.read_catalog().await?;
+        (self.taken, self.resumed, self.joins_at) = (Default::default(), Instant::now(), None);
+        let suspected = self.suspected.take();
+        let (subscription, Position { lsn: position, witness }) = self.read_catalog().await?;
+        self.witness = witness.unwrap_or(Witness { at: position, commit_micros: None });
+        self.keeps_baselines = self.node.coordinator.catalog.latest().cluster_version() >= ClusterVersion::V10;
         (self.subscription, self.position, self.has_changed_tables) =
             (Subscription::clone(&subscription), position, false);
         let slot =
@@ -89,28 +114,42 @@ impl Applier {
         }
         let mut control = self.connect().await?;
         control.check_slot(&subscription, slot, position).await?;
+        let address = Address::opened(&subscription.source)?;
+        let mut watch = Watch::new(Connection::open_for_sql(&address, subscription.id, &self.account).await?);
+        let mut stop = self.look(&mut watch).await?.or(suspected);
+        if let Some(Stop { drift, .. }) = stop.take_if(|stop| stop.end <= position) {
+            return Err(self.halt(drift).await);
+        }
 
         // New tables join at a snapshot, and the others must reach that in the same commit. So those catch up first.
         let [has_old, has_new] =
             [true, false].map(|copied| subscription.tables.iter().any(|it| it.is_copied == copied));
-        let copies = has_new && (!has_old || position >= subscription.refreshed_at);
+        let caught_up = subscription.refreshed_at.max(self.catch_up_to);
+        let copies = has_new && (!has_old || position >= caught_up && stop.is_none());
         let joining = if copies { Some(self.copy_new_tables().await?) } else { None };
-        if let (Some((snapshot, _)), false) = (&joining, has_old) {
-            return self.commit(*snapshot).await;
+        if let Some((snapshot, _)) = joining {
+            if !has_old {
+                self.witness = Witness { at: snapshot, commit_micros: None };
+                return self.commit(snapshot).await.map(|()| self.report_streaming());
+            }
+            self.joins_at = Some(snapshot);
+            stop = self.look(&mut watch).await?.map(|stop| Stop { end: stop.end.max(snapshot), ..stop });
         }
         control.evict(slot, subscription.id).await?;
-        let stream = Stream::start(self.connect().await?, slot, &subscription.publications, position).await?;
+        // A slot that has heard of a position vouches for the log up to there. The rest is read again, and compared.
+        let from = control.check_slot(&subscription, slot, position).await?.max(self.witness.at);
+        let stream = Stream::start(self.connect().await?, slot, &subscription.publications, from).await?;
         // Until the stream held the slot, somebody else could have moved it.
-        control.check_slot(&subscription, slot, position).await?;
-        drop(control);
-        if self.narrowed.is_none() && !copies {
-            self.report(|it| (it.state, it.error) = (FollowingState::Streaming, None));
+        if control.check_slot(&subscription, slot, position).await? > from {
+            return Ok(());
         }
-        self.follow(stream, joining, (has_new && !copies).then_some(subscription.refreshed_at)).await
+        drop(control);
+        let end = (has_new && !copies && stop.is_none()).then_some(caught_up);
+        self.follow(Start { stream, from, watch, stop, joining }, end).await
     }
 
     /// The leader confirms the snapshot, so a node that has been replaced seldom gets as far as to disturb its successor.
-    async fn read_catalog(&self) -> Result<(Arc<Subscription>, Lsn)> {
+    async fn read_catalog(&self) -> Result<(Arc<Subscription>, Position)> {
         let catalog = &self.node.coordinator.catalog;
         let pin = Deadline::default().within(catalog.pin()).await?;
         let is_own = |it: &Subscription| (it.id, it.generation) == (self.subscription.id, self.subscription.generation);
@@ -119,51 +158,48 @@ impl Applier {
     }
 
     async fn connect(&self) -> Result<Connection> {
-        Connection::open(&Address::opened(&self.subscription.source)?, self.subscription.id, &self.account).await
-    }
-
-    /// Gives the position of the snapshot, and the tables that were copied.
-    async fn copy_new_tables(&mut self) -> Result<(Lsn, Vec<u32>)> {
-        self.report(|it| it.state = FollowingState::Copying);
-        let (mut source, mut copied) = (self.connect().await?, Vec::new());
-        let snapshot = source.begin_snapshot().await?;
-        let published = source.published(&self.subscription.publications).await?;
-        for table in self.subscription.tables.iter_mut().filter(|table| !table.is_copied) {
-            let Some(published) = published.iter().find(|it| it.table.oid == table.oid) else {
-                let message = format!("the source no longer publishes table \"{}\"", table.name);
-                return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
-                    .with_hint("Run ALTER SUBSCRIPTION .. REFRESH PUBLICATION."));
-            };
-            self.target.copy(&mut source, published).await?;
-            *table = SubscribedTable { is_copied: true, ..published.table.clone() };
-            copied.push(table.oid);
-        }
-        self.has_changed_tables = true;
-        Ok((snapshot, copied))
+        let connection =
+            Connection::open(&Address::opened(&self.subscription.source)?, self.subscription.id, &self.account).await?;
+        Ok(connection.sharing(&self.node.large_rows))
     }
 
     async fn commit(&mut self, to: Lsn) -> Result<()> {
-        let Subscription { id, generation, ref tables, .. } = self.subscription;
-        let tables = std::mem::take(&mut self.has_changed_tables).then(|| tables.clone());
-        let action = SubscriptionAction::Advance { generation, from: self.position, to, tables };
+        let (Subscription { id, generation, tables, .. }, from) = (&self.subscription, self.position);
+        let (id, generation, mut tables) =
+            (*id, *generation, std::mem::take(&mut self.has_changed_tables).then(|| tables.clone()));
+        let action = if self.keeps_baselines {
+            SubscriptionAction::AdvanceWith { generation, from, to, tables, witness: self.witness }
+        } else {
+            tables.iter_mut().flatten().for_each(|table| table.baseline = None);
+            SubscriptionAction::Advance { generation, from, to, tables }
+        };
         shards::pass_gate("advance").await;
         self.target.commit(SubscriptionChange { name: self.name.clone(), id, action }).await?;
-        (self.position, self.taken, self.resumed) = (to, Default::default(), Instant::now());
+        (self.position, self.taken, self.resumed, self.joins_at) = (to, Default::default(), Instant::now(), None);
         self.narrowed.take_if(|(_, failed)| *failed < to);
         if self.narrowed.is_none() {
             self.pause = PAUSES[0];
-            self.report(|it| (it.state, it.error) = (FollowingState::Streaming, None));
         }
         Ok(())
+    }
+
+    fn report_streaming(&self) {
+        if self.narrowed.is_none() {
+            self.report(|it| (it.state, it.error) = (FollowingState::Streaming, None));
+        }
     }
 
     /// Gives the pause before the next attempt.
     fn after_failure(&mut self, mut error: Error) -> Duration {
         let ((transactions, last), passes) = (self.taken, passes_by_itself(&error));
+        // Tables that are joining allow no commit before their snapshot. So the others get there first, or find what stops them.
+        let is_joining = self.joins_at.inspect(|&snapshot| self.catch_up_to = snapshot).is_some();
+        if self.suspected.is_some() || is_joining && !passes && transactions > 0 {
+            return Duration::ZERO;
+        }
         if !passes && transactions > 0 {
-            let earlier = self.narrowed.replace(((transactions / 2).max(1), last));
-            // Tables that are joining allow no commit before their snapshot, however few transactions it should have.
-            if transactions > 1 && earlier.is_none_or(|(most, _)| transactions <= most) {
+            self.narrowed = Some(((transactions / 2).max(1), last));
+            if transactions > 1 {
                 return Duration::ZERO;
             }
         }

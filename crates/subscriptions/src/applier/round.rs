@@ -7,6 +7,7 @@ use model::{FullName, Result};
 
 use crate::{
     fold::Fold,
+    identity::Identity,
     source::pgoutput::{Relation, RowChange},
     target::Target,
 };
@@ -46,8 +47,19 @@ impl Round {
         }
     }
 
-    pub fn add(&mut self, relation: &Arc<Relation>, change: RowChange, message_bytes: usize) -> Result<()> {
-        let fold = self.folds.entry(relation.oid).or_insert_with(|| Fold::new(relation.clone()));
+    /// If not, it must be written first.
+    pub fn can_take(&self, relation: &Relation, identity: &Identity, change: &RowChange) -> bool {
+        self.folds.get(&relation.oid).is_none_or(|fold| fold.can_take(change, identity))
+    }
+
+    pub fn add(
+        &mut self,
+        relation: &Arc<Relation>,
+        identity: &Arc<Identity>,
+        change: RowChange,
+        message_bytes: usize,
+    ) -> Result<()> {
+        let fold = self.folds.entry(relation.oid).or_insert_with(|| Fold::new(relation.clone(), identity.clone()));
         self.bytes += fold.add(change)? + CHANGE_BYTES + message_bytes + relation.columns.len() * VALUE_BYTES;
         Ok(())
     }

@@ -1,24 +1,19 @@
 //! Reads the source's transactions, and decides after which of them to commit.
 
-use std::{
-    collections::{BTreeMap, btree_map::Entry},
-    sync::Arc,
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use catalog::subscription::Lsn;
-use model::{Error, Result, SqlState};
+use catalog::subscription::{Lsn, Witness};
+use model::Result;
 use tokio::time::Instant;
 
-use super::{Applier, round::Round};
-use crate::{
-    relations,
-    source::{
-        Event, Stream,
-        pgoutput::{Message, Relation},
-    },
+use super::{
+    Applier,
+    round::Round,
+    tables::{Described, Taken, out_of_order},
+    watch::{Stop, Watch},
 };
+use crate::source::{Event, Stream, another_history, pgoutput::Message};
 
 /// A commit costs much the same for one change as for thousands. So commits begin at most this often, which is also about the
 /// lag of a busy subscription.
@@ -36,63 +31,127 @@ const IDLE_COMMIT_EVERY: Duration = Duration::from_secs(10);
 /// The headers of a message, which its body does not include.
 const FRAME_BYTES: usize = 30;
 
+pub struct Start {
+    pub stream: Stream,
+    /// Where the stream begins, which may be before the position.
+    pub from: Lsn,
+    pub watch: Watch,
+    pub stop: Option<Stop>,
+    /// The snapshot of the tables that were just copied, and those tables. Nothing commits before that position.
+    pub joining: Option<(Lsn, Vec<u32>)>,
+}
+
 struct Reading {
     stream: Stream,
-    round: Round,
-    /// What the source has last said of each table, and whether that has been found fit.
-    relations: BTreeMap<u32, (Arc<Relation>, bool)>,
-    /// The snapshot of the tables that were just copied, and those tables. Nothing commits before that position.
+    watch: Watch,
+    stop: Option<Stop>,
     joining: Option<(Lsn, Vec<u32>)>,
+    round: Round,
+    described: Described,
+    /// Until the stream has passed the position: the transaction that it must still send again, if there is one.
+    replay: Option<Option<Witness>>,
     /// The start of the commit record of the transaction that is being read.
     within: Option<Lsn>,
     /// The position after the last whole transaction, and the source's time at that.
-    reached: (Lsn, i64),
+    reached: (Lsn, Option<i64>),
     has_backlog: bool,
     /// The round has been written early, or the source is waiting for our word.
     is_urgent: bool,
+    /// All transactions before the `stop` have been read.
+    is_at_stop: bool,
     /// When the last commit began, and when the first change since was read.
     committed: Instant,
     first_change: Option<Instant>,
 }
 
 impl Applier {
-    /// It ends without an error only once the position has reached `end`.
+    /// It ends without an error once the position has reached `end`, or if it has found a drift that it may have read past.
     pub(super) async fn follow(
         &mut self,
-        stream: Stream,
-        joining: Option<(Lsn, Vec<u32>)>,
+        Start { stream, from, watch, stop, joining }: Start,
         end: Option<Lsn>,
     ) -> Result<()> {
-        let mut reading = Reading {
+        let reading = &mut Reading {
             stream,
-            round: Round::new(&self.account),
-            relations: BTreeMap::new(),
-            is_urgent: joining.is_some(),
+            watch,
+            stop,
+            is_urgent: joining.is_some() || self.subscription.skipped == Some(self.place_of_drifts()),
             joining,
+            round: Round::new(&self.account),
+            described: Described::default(),
+            replay: Some(Some(self.witness).filter(|it| it.at == from && it.commit_micros.is_some())),
             within: None,
-            reached: (self.position, 0),
+            reached: (self.position, None),
             has_backlog: false,
+            is_at_stop: false,
             committed: Instant::now().checked_sub(COMMIT_EVERY).unwrap_or_else(Instant::now),
             first_change: None,
         };
+        self.end_replay(reading, from).await?;
         while end.is_none_or(|end| self.position < end) {
             let is_due = match reading.stream.take()? {
                 Some(event) => {
-                    self.take(&mut reading, event).await?;
-                    self.may_commit(&reading) && self.must_commit(&reading, end)
+                    self.take(reading, event).await?;
+                    self.may_commit(reading) && self.must_commit(reading, end)
                 }
-                None if self.may_commit(&reading) => !reading.stream.wait(Some(reading.commit_time())).await?,
-                None => reading.stream.wait(None).await.map(|_| false)?,
+                None => {
+                    let commit_time = self.may_commit(reading).then(|| reading.commit_time());
+                    let until = commit_time.into_iter().chain(reading.look_time()).min();
+                    !reading.stream.wait(until).await? && until == commit_time
+                }
             };
+            if reading.is_at_stop
+                && let Some(Stop { drift, .. }) = reading.stop.clone()
+            {
+                if self.may_commit(reading) {
+                    self.end_round(reading).await?;
+                } else if reading.joining.is_some() {
+                    return Err(drift.error);
+                }
+                return Err(self.halt(drift).await);
+            }
+            // A look that began after a transaction's commit has seen what that did to the catalog.
+            let must_look = is_due && reading.stop.is_none() && reading.reached.0 > reading.watch.look.end;
+            if (must_look || reading.look_time().is_some_and(|it| it <= Instant::now()))
+                && !self.look_again(reading).await?
+            {
+                return Ok(());
+            }
             if is_due {
-                self.end_round(&mut reading).await?;
+                self.end_round(reading).await?;
+                self.report_streaming();
             }
         }
         Ok(())
     }
 
-    fn may_commit(&self, Reading { within, reached, joining, .. }: &Reading) -> bool {
-        within.is_none() && reached.0 > self.position && joining.as_ref().is_none_or(|(at, _)| reached.0 >= *at)
+    /// Says whether all is well.
+    async fn look_again(&mut self, reading: &mut Reading) -> Result<bool> {
+        let keys = |watch: &Watch| Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone()));
+        let old_keys = keys(&reading.watch);
+        if beside(&mut reading.stream, self.look(&mut reading.watch)).await?.is_some() {
+            self.catch_up_to = self.joins_at.unwrap_or(self.catch_up_to);
+            return Ok(false);
+        }
+        if old_keys != keys(&reading.watch) {
+            reading.described.forget_identities();
+        }
+        self.report_time(reading);
+        Ok(true)
+    }
+
+    /// The time at which a keepalive was sent says nothing, since the source also sends those while it is far behind in its log.
+    fn report_time(&self, reading: &mut Reading) {
+        if reading.first_change.is_none() && reading.joining.is_none() && reading.replay.is_none() {
+            let time = reading.reached.1.max(reading.watch.time_at(reading.reached.0));
+            self.report(|it| it.current_as_of = it.current_as_of.max(time));
+        }
+    }
+
+    /// Before a stop the position moves only with transactions, so that it stays the same for a SKIP.
+    fn may_commit(&self, Reading { within, reached, joining, stop, first_change, .. }: &Reading) -> bool {
+        let is_worth_it = joining.as_ref().map_or(stop.is_none() || first_change.is_some(), |(at, _)| reached.0 >= *at);
+        within.is_none() && reached.0 > self.position && is_worth_it
     }
 
     /// Whether it commits although more has arrived.
@@ -105,102 +164,121 @@ impl Applier {
     }
 
     async fn end_round(&mut self, reading: &mut Reading) -> Result<()> {
-        let Reading { stream, round, reached: (position, time), .. } = reading;
+        let Reading { stream, round, reached: (position, _), .. } = reading;
         reading.committed = Instant::now();
         let commit = async {
             round.write_to(&mut self.target).await?;
             self.commit(*position).await
         };
         beside(stream, commit).await?;
-        self.report(|it| it.current_as_of = it.current_as_of.max(Some(*time)));
         (reading.joining, reading.is_urgent, reading.first_change) = (None, false, None);
-        stream.confirm(self.position).await
+        self.report_time(reading);
+        reading.stream.confirm(self.position).await
+    }
+
+    /// The source has sent all transactions before `through`. It hears of the position only once it has shown the same history.
+    async fn end_replay(&mut self, reading: &mut Reading, through: Lsn) -> Result<()> {
+        match reading.replay.take_if(|_| through >= self.position) {
+            None => return Ok(()),
+            Some(Some(_)) => return Err(another_history()),
+            Some(None) if reading.stop.is_none() && reading.joining.is_none() => self.report_streaming(),
+            Some(None) => {}
+        }
+        reading.stream.confirm(self.position).await
     }
 
     async fn take(&mut self, reading: &mut Reading, event: Event) -> Result<()> {
-        match event {
-            Event::Message(bytes, sent_micros) => return self.take_message(reading, &bytes, sent_micros).await,
-            Event::Progress { through, .. } if reading.within.is_some() || through < reading.reached.0 => {}
-            Event::Progress { through, sent_micros, wants_answer } => {
-                reading.reached = (through, sent_micros);
+        match (event, reading.within) {
+            (Event::Message(bytes, sent_micros), _) => self.take_message(reading, &bytes, sent_micros).await?,
+            (Event::Oversized(oid, error), Some(commit)) => {
+                reading.described.note_change(Some(oid));
+                self.taken_table(reading, oid, commit)?.map_or(Ok(()), |_| Err(error))?
+            }
+            (Event::Oversized(..), None) => return Err(out_of_order()),
+            (Event::Progress { through, wants_answer }, None) if through >= reading.reached.0 => {
+                self.end_replay(reading, through).await?;
+                reading.reached.0 = through;
                 // A source that is shutting down asks until we have confirmed all of its log.
                 reading.is_urgent |= wants_answer && through > self.position;
-                if reading.first_change.is_none() && reading.joining.is_none() && self.narrowed.is_none() {
-                    self.report(|it| it.current_as_of = Some(sent_micros));
-                }
+                self.report_time(reading);
             }
+            (Event::Progress { .. }, _) => {}
         }
+        reading.is_at_stop |=
+            reading.within.is_none() && reading.stop.as_ref().is_some_and(|it| reading.reached.0 >= it.end);
+        Ok(())
+    }
+
+    async fn begin(&mut self, reading: &mut Reading, at: Lsn, commit_micros: i64, xid: u32) -> Result<()> {
+        self.end_replay(reading, at).await?;
+        let witness = Witness { at, commit_micros: Some(commit_micros) };
+        if let Some(expected) = &mut reading.replay {
+            reading.within = Some(at);
+            return if expected.take() == Some(witness) { Ok(()) } else { Err(another_history()) };
+        } else if at < reading.reached.0 {
+            return Err(out_of_order());
+        } else if reading.stop.as_ref().is_some_and(|stop| stop.comes_before(at, xid)) {
+            (reading.reached.0, reading.is_at_stop) = (at, true);
+            return Ok(());
+        }
+        (reading.within, self.taken, self.witness) = (Some(at), (self.taken.0 + 1, at), witness);
+        reading.first_change.get_or_insert_with(Instant::now);
         Ok(())
     }
 
     async fn take_message(&mut self, reading: &mut Reading, bytes: &Bytes, sent_micros: i64) -> Result<()> {
         match (Message::read(bytes)?, reading.within) {
-            (Message::Begin(commit), None) if commit >= reading.reached.0 => {
-                (reading.within, self.taken) = (Some(commit), (self.taken.0 + 1, commit));
-                reading.first_change.get_or_insert_with(Instant::now);
-            }
+            (Message::Begin(commit, time, xid), None) => self.begin(reading, commit, time, xid).await?,
             (Message::Commit(end, time), Some(commit)) if end > commit => {
-                (reading.within, reading.reached) = (None, (end, time));
+                (reading.within, reading.reached) = (None, (end.max(self.position), Some(time)));
                 reading.has_backlog = sent_micros.saturating_sub(time) > PROMPT.as_micros() as i64;
+                self.end_replay(reading, end).await?;
             }
-            (Message::Relation(new), _) => match reading.relations.entry(new.oid) {
-                Entry::Occupied(old) if *old.get().0 == new => {}
-                Entry::Vacant(place) => _ = place.insert((Arc::new(new), false)),
-                Entry::Occupied(mut old) => {
-                    old.insert((Arc::new(new), false));
+            (Message::Relation(new), _) => {
+                if reading.described.describe(new) {
                     self.write_early(reading).await?;
                 }
-            },
+            }
             (Message::Row(oid, change), Some(commit)) => {
-                if let Some(relation) = self.taken_table(reading, oid, commit)? {
-                    reading.round.add(&relation, change, bytes.len())?;
+                reading.described.note_change(Some(oid));
+                if let Some(taken) = self.taken_table(reading, oid, commit)? {
+                    let (relation, identity) = (&taken.relation, taken.identities.of(&taken.relation, &change)?);
+                    if !reading.round.can_take(relation, identity, &change) {
+                        self.write_early(reading).await?;
+                    }
+                    reading.round.add(relation, identity, change, bytes.len())?;
                 }
             }
             (Message::Truncate(oids), Some(commit)) => {
+                reading.described.note_change(None);
                 for oid in oids {
-                    self.taken_table(reading, oid, commit)?.inspect(|relation| reading.round.truncate(relation));
+                    self.taken_table(reading, oid, commit)?.inspect(|taken| reading.round.truncate(&taken.relation));
                 }
             }
             (Message::Other, _) => {}
             _ => return Err(out_of_order()),
         }
         reading.round.count_message(FRAME_BYTES + bytes.len());
-        if reading.round.is_full() { self.write_early(reading).await } else { Ok(()) }
+        if reading.round.is_full() || bytes.len() > self.node.large_rows.least_bytes {
+            reading.is_urgent = true;
+            self.write_early(reading).await?;
+        }
+        Ok(())
     }
 
     /// The transaction stays open, so one of the source's is never split, however large it is.
     async fn write_early(&mut self, reading: &mut Reading) -> Result<()> {
-        reading.is_urgent = true;
         beside(&mut reading.stream, reading.round.write_to(&mut self.target)).await
     }
 
     /// None if the table's changes in this transaction are passed over.
-    fn taken_table(&mut self, reading: &mut Reading, oid: u32, commit: Lsn) -> Result<Option<Arc<Relation>>> {
+    fn taken_table(&mut self, reading: &mut Reading, oid: u32, commit: Lsn) -> Result<Option<Arc<Taken>>> {
         let is_in_copy = |(snapshot, copied): &(Lsn, Vec<u32>)| commit < *snapshot && copied.contains(&oid);
-        if self.subscription.skipped == Some(commit) || reading.joining.as_ref().is_some_and(is_in_copy) {
+        let is_left_out = commit < self.position || self.subscription.skipped == Some(commit);
+        if is_left_out || reading.joining.as_ref().is_some_and(is_in_copy) {
             return Ok(None);
         }
-        let (relation, is_fit) = reading.relations.get_mut(&oid).ok_or_else(out_of_order)?;
-        if *is_fit {
-            return Ok(Some(relation.clone()));
-        }
-        // What came before an admin last listed the tables is neither compared with that list, nor does it change it.
-        let (is_after_refresh, tables) = (commit >= self.subscription.refreshed_at, &mut self.subscription.tables);
-        let known = match tables.iter().position(|table| table.oid == oid) {
-            Some(at) if tables[at].is_copied => &mut tables[at],
-            None if is_after_refresh => return relations::check_not_replacing(tables, relation).map(|()| None),
-            _ => return Ok(None),
-        };
-        let ours = relations::local_columns(&self.node.coordinator.catalog.latest(), &relation.name)?;
-        relations::check_columns(&relation.name, &relation.columns, &ours)?;
-        relations::check_key(relation, &ours)?;
-        if is_after_refresh && (&known.name, &known.columns) != (&relation.name, &relation.columns) {
-            relations::check_followed(known, relation, &ours)?;
-            (known.name, known.columns) = (relation.name.clone(), relation.columns.clone());
-            self.has_changed_tables = true;
-        }
-        *is_fit = true;
-        Ok(Some(relation.clone()))
+        self.take_table(&mut reading.described, (oid, commit), &reading.watch.look)
     }
 }
 
@@ -213,6 +291,11 @@ impl Reading {
             Some(_) => self.committed + COMMIT_EVERY,
         }
     }
+
+    /// When it looks at the source's catalog although it has nothing to commit.
+    fn look_time(&self) -> Option<Instant> {
+        (self.first_change.is_none() && self.stop.is_none() && self.joining.is_none()).then_some(self.watch.next_look)
+    }
 }
 
 async fn beside<T>(stream: &mut Stream, work: impl Future<Output = T>) -> T {
@@ -221,8 +304,4 @@ async fn beside<T>(stream: &mut Stream, work: impl Future<Output = T>) -> T {
         done = Box::pin(work) => done,
         never = stream.keep_alive() => match never {},
     }
-}
-
-fn out_of_order() -> Error {
-    Error::new(SqlState::PROTOCOL_VIOLATION, "the source has sent a message out of order")
 }

@@ -1,12 +1,15 @@
 //! Messages to and from the source. `tokio-postgres` has no replication mode, so only `postgres-protocol` is used.
 
-use std::fmt::Display;
+use std::{fmt::Display, sync::Arc};
 
 use bytes::{Buf, Bytes, BytesMut};
 use memory::Reservation;
 use model::{Error, Result, SqlState};
 use postgres_protocol::message::frontend;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::{
+    io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt},
+    sync::{OwnedSemaphorePermit, Semaphore},
+};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -16,8 +19,31 @@ const HEADER_BYTES: usize = 5;
 /// One message may take this part of the node's pool. It is copied a few times on its way into a table.
 const MESSAGE_POOL_DIVISOR: usize = 8;
 
+/// A message of more than this part of the pool is large.
+const LARGE_POOL_DIVISOR: usize = 64;
+
+/// Stands for the tag of a message that is too large. Its body is only the beginning, with the header, and the rest is dropped.
+pub const OVERSIZED: u8 = 0;
+const OVERSIZED_HEAD_BYTES: usize = 64;
+
 /// Far more than the tables of a subscription that the catalog would take.
 const MAX_ANSWER_BYTES: usize = 4 << 20;
+
+/// The large messages that all of a node's subscriptions hold are together no larger than the largest may be.
+#[derive(Clone)]
+pub struct LargeRows {
+    kib: Arc<Semaphore>,
+    pub least_bytes: usize,
+}
+
+impl LargeRows {
+    pub fn new(pool_bytes: usize) -> Self {
+        Self {
+            kib: Arc::new(Semaphore::new(pool_bytes / MESSAGE_POOL_DIVISOR / 1024)),
+            least_bytes: pool_bytes / LARGE_POOL_DIVISOR,
+        }
+    }
+}
 
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
@@ -28,11 +54,28 @@ pub struct Connection {
     incoming: BytesMut,
     pub(super) outgoing: BytesMut,
     memory: Reservation,
+    large_rows: Option<LargeRows>,
+    /// For the large message that is being read, and for the one that was taken last. That must be gone by the next read.
+    large_turns: [Option<OwnedSemaphorePermit>; 2],
+    /// What is still to come of a message that is too large.
+    unwanted_bytes: usize,
 }
 
 impl Connection {
     pub(super) fn over(socket: Box<dyn Socket>, memory: Reservation) -> Self {
-        Self { socket, incoming: BytesMut::new(), outgoing: BytesMut::new(), memory }
+        Self {
+            socket,
+            incoming: BytesMut::new(),
+            outgoing: BytesMut::new(),
+            memory,
+            large_rows: None,
+            large_turns: [None, None],
+            unwanted_bytes: 0,
+        }
+    }
+
+    pub fn sharing(self, large_rows: &LargeRows) -> Self {
+        Self { large_rows: Some(large_rows.clone()), ..self }
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
@@ -44,6 +87,7 @@ impl Connection {
     pub(super) async fn receive(&mut self) -> Result<(u8, Bytes)> {
         loop {
             match self.take_message()? {
+                Some((OVERSIZED, head)) => return Err(self.too_large(&head)),
                 Some(message) => return Ok(message),
                 None => self.fill().await?,
             }
@@ -52,8 +96,22 @@ impl Connection {
 
     /// As `receive`, if a whole message has been read already.
     pub(super) fn take_message(&mut self) -> Result<Option<(u8, Bytes)>> {
-        while let Some(bytes) = self.next_message_bytes()?.filter(|&bytes| bytes <= self.incoming.len()) {
+        let dropped_bytes = self.unwanted_bytes.min(self.incoming.len());
+        self.incoming.advance(dropped_bytes);
+        self.unwanted_bytes -= dropped_bytes;
+        while let Some(bytes) = self.next_message_bytes()? {
+            if bytes > self.most_bytes() && self.incoming.len() >= OVERSIZED_HEAD_BYTES {
+                self.unwanted_bytes = bytes - OVERSIZED_HEAD_BYTES;
+                return Ok(Some((OVERSIZED, self.incoming.split_to(OVERSIZED_HEAD_BYTES).freeze())));
+            } else if bytes > self.incoming.len() {
+                break;
+            }
             let mut body = self.incoming.split_to(bytes).freeze();
+            if self.large_turns[0].is_some() {
+                self.large_turns.swap(0, 1);
+                // The buffer goes with the message.
+                self.incoming = BytesMut::from(&self.incoming[..]);
+            }
             let tag = body[0];
             body.advance(HEADER_BYTES);
             match tag {
@@ -71,12 +129,27 @@ impl Connection {
         if bytes < HEADER_BYTES { Err(malformed()) } else { Ok(Some(bytes)) }
     }
 
+    fn most_bytes(&self) -> usize {
+        self.memory.account().governor().pool_bytes() / MESSAGE_POOL_DIVISOR
+    }
+
+    /// For an `OVERSIZED` message.
+    pub(super) fn too_large(&self, head: &[u8]) -> Error {
+        let (bytes, most_bytes) = (Reader(&head[1..]).u32().unwrap_or(0), self.most_bytes());
+        let message = format!("the source has sent a row of {bytes} bytes, and at most {most_bytes} fit");
+        Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Give the nodes more memory.")
+    }
+
+    /// For when `take_message` has none.
     pub(super) async fn fill(&mut self) -> Result<()> {
-        let wanted_bytes = self.next_message_bytes()?.unwrap_or(0);
-        let most_bytes = self.memory.account().governor().pool_bytes() / MESSAGE_POOL_DIVISOR;
-        if wanted_bytes > most_bytes {
-            let message = format!("the source has sent a row of {wanted_bytes} bytes, and at most {most_bytes} fit");
-            return Err(Error::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message).with_hint("Give the nodes more memory."));
+        let wanted_bytes = self.next_message_bytes()?.filter(|&bytes| bytes <= self.most_bytes()).unwrap_or(0);
+        self.large_turns[1] = None;
+        if let (Some(LargeRows { kib, least_bytes }), None) = (&self.large_rows, &self.large_turns[0])
+            && wanted_bytes > *least_bytes
+        {
+            self.memory.resize(READ_BYTES);
+            let turn = kib.clone().acquire_many_owned((wanted_bytes / 1024) as u32).await;
+            self.large_turns[0] = Some(turn.map_err(Error::internal)?);
         }
         if wanted_bytes <= READ_BYTES {
             self.memory.resize(READ_BYTES);
@@ -173,6 +246,7 @@ pub fn lost(why: impl Display) -> Error {
 
 /// The source's own code is kept only where it would not tell our client something about this cluster.
 fn refusal(body: &[u8]) -> Error {
+    const LOCK_NOT_AVAILABLE: &str = "55P03";
     let field = |kind: u8| {
         let found = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(&[kind]));
         found.map(|text| String::from_utf8_lossy(text).into_owned())
@@ -186,6 +260,7 @@ fn refusal(body: &[u8]) -> Error {
     ];
     let state = match kept.into_iter().find(|state| state.as_str() == code) {
         Some(state) => state,
+        None if code == LOCK_NOT_AVAILABLE => SqlState::OBJECT_IN_USE,
         None if ["08", "40", "53", "57"].iter().any(|class| code.starts_with(class)) => SqlState::CONNECTION_FAILURE,
         None => SqlState::NOT_IN_PREREQUISITE_STATE,
     };

@@ -32,7 +32,6 @@ const KEEPALIVE_EVERY: Duration = Duration::from_secs(5);
 
 /// Values arrive as text, so nothing that shapes it is left to the source's defaults. Nor may a policy hide rows silently.
 const SETTINGS: [(&str, &str); 14] = [
-    ("replication", "database"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO"),
     ("IntervalStyle", "postgres"),
@@ -42,6 +41,7 @@ const SETTINGS: [(&str, &str); 14] = [
     ("standard_conforming_strings", "on"),
     ("search_path", "pg_catalog"),
     ("row_security", "off"),
+    ("jit", "off"),
     ("statement_timeout", "0"),
     ("idle_in_transaction_session_timeout", "0"),
     ("idle_session_timeout", "0"),
@@ -60,12 +60,21 @@ const SASL_FINAL: u32 = 12;
 impl Connection {
     /// `id` is the subscription's. The source lists the connection under it.
     pub async fn open(address: &Address, id: u64, account: &Account) -> Result<Self> {
+        Self::open_as(address, (id, "database"), account).await
+    }
+
+    /// It takes only SQL, and none of the source's WAL senders.
+    pub async fn open_for_sql(address: &Address, id: u64, account: &Account) -> Result<Self> {
+        Self::open_as(address, (id, "false"), account).await
+    }
+
+    async fn open_as(address: &Address, client: (u64, &str), account: &Account) -> Result<Self> {
         let (mode, port) = (address.ssl_mode()?, address.port()?);
         let patience = address.connect_seconds()?.map_or(CONNECT_TIMEOUT, |it| Duration::from_secs(it.into()));
         let either_way = async {
-            match Self::open_once(address, id, account, mode >= SslMode::Prefer).await {
+            match Self::open_once(address, client, account, mode >= SslMode::Prefer).await {
                 Err(first) if matches!(mode, SslMode::Allow | SslMode::Prefer) => {
-                    Self::open_once(address, id, account, mode == SslMode::Allow).await.map_err(|_| first)
+                    Self::open_once(address, client, account, mode == SslMode::Allow).await.map_err(|_| first)
                 }
                 outcome => outcome,
             }
@@ -77,7 +86,12 @@ impl Connection {
         })
     }
 
-    async fn open_once(address: &Address, id: u64, account: &Account, asks_for_tls: bool) -> Result<Self> {
+    async fn open_once(
+        address: &Address,
+        (id, replication): (u64, &str),
+        account: &Account,
+        asks_for_tls: bool,
+    ) -> Result<Self> {
         let mut socket = TcpStream::connect((address.host(), address.port()?)).await.map_err(lost)?;
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE_EVERY).with_interval(KEEPALIVE_EVERY);
         SockRef::from(&socket).set_tcp_keepalive(&keepalive).and_then(|()| socket.set_nodelay(true)).map_err(lost)?;
@@ -89,7 +103,7 @@ impl Connection {
             (Box::new(socket), None)
         };
         let (mut connection, name) = (Self::over(socket, account.reservation()), application_name(id));
-        let own = [("user", address.user()), ("application_name", &name)];
+        let own = [("user", address.user()), ("application_name", &name), ("replication", replication)];
         let given = [("database", address.get("dbname")), ("options", address.get("options"))];
         let given = given.into_iter().filter_map(|(name, value)| Some((name, value?)));
         frontend::startup_message(given.chain(own).chain(SETTINGS), &mut connection.outgoing).map_err(lost)?;

@@ -7,8 +7,8 @@ use model::{FullName, Result};
 use super::connection::{Reader, malformed};
 
 pub enum Message {
-    /// With the start of its commit record.
-    Begin(Lsn),
+    /// With the start of its commit record, the time of that, and its xid.
+    Begin(Lsn, i64, u32),
     /// With the end of that record, and the time.
     Commit(Lsn, i64),
     Relation(Relation),
@@ -24,7 +24,7 @@ pub struct Relation {
     pub oid: u32,
     pub name: FullName,
     pub columns: Vec<SourceColumn>,
-    /// The places of the columns by which a change names its row.
+    /// The places of the columns of its replica identity. A partition may have another: see `identity`.
     pub identity: Vec<usize>,
     /// Then those are all columns, and several rows may agree in them.
     pub has_full_identity: bool,
@@ -33,7 +33,7 @@ pub struct Relation {
 #[derive(Clone, Debug)]
 pub enum RowChange {
     Insert(Tuple),
-    /// `old` is left out if the new row has the same identity.
+    /// `old` is left out if the identity is a key, and the new row has the same.
     Update {
         old: Option<Tuple>,
         new: Tuple,
@@ -57,7 +57,7 @@ impl Message {
     pub fn read(bytes: &Bytes) -> Result<Self> {
         let reader = &mut Reader(bytes);
         Ok(match reader.u8()? {
-            b'B' => Self::Begin(Lsn(reader.u64()?)),
+            b'B' => Self::Begin(Lsn(reader.u64()?), reader.time()?, reader.u32()?),
             b'C' => {
                 let (_flags, _start) = (reader.u8()?, reader.u64()?);
                 Self::Commit(Lsn(reader.u64()?), reader.time()?)

@@ -15,6 +15,9 @@ use super::{
 /// For the end of a process that has been told to give up a slot.
 const EVICTION_WAIT: Duration = Duration::from_secs(5);
 
+/// For a lock on a table that is to be copied. It is less than the source's usual `deadlock_timeout`, so that in a deadlock we give way.
+const LOCK_WAIT: Duration = Duration::from_millis(500);
+
 /// A table, as far as some publications have it.
 pub struct Published {
     pub table: SubscribedTable,
@@ -22,6 +25,9 @@ pub struct Published {
     /// A row is published if it passes one of these. The empty one passes all.
     filters: Vec<String>,
 }
+
+/// A table that is to be copied, with its name as SQL has it in a FROM.
+pub struct Lockable(u32, String);
 
 impl Connection {
     /// The system's identifier, and the end of its log.
@@ -59,7 +65,7 @@ impl Connection {
         for row in self.query(&tables).await? {
             let [oid, schema, name, kind, filter] = row.try_into().map_err(|_| malformed())?;
             let (oid, name, columns) = (parsed(&oid)?, FullName { schema, name }, Vec::new());
-            let table = SubscribedTable { oid, name, columns, is_copied: false };
+            let table = SubscribedTable { oid, name, columns, is_copied: false, baseline: None };
             let new = Published { table, is_partitioned: kind == "p", filters: Vec::new() };
             all.entry(oid).or_insert(new).filters.push(filter);
         }
@@ -75,19 +81,26 @@ impl Connection {
         Ok(all.into_values().collect())
     }
 
-    /// Gives the position from which on the slot has all changes. It waits for the source's open transactions.
-    pub async fn create_slot(&mut self, slot: &str) -> Result<Lsn> {
-        let command = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput (SNAPSHOT 'nothing')", quote(slot));
-        first(&self.query(&command).await?, 1)
+    /// Gives its name, and the position from which on it has all changes. It waits for the source's open transactions, and ends
+    /// with the connection.
+    pub async fn create_temporary_slot(&mut self, snapshot: &str) -> Result<(String, Lsn)> {
+        let slot = format!("shardline_copy_{:016x}", rand::random::<u64>());
+        let command = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT '{snapshot}')");
+        Ok((slot, first(&self.query(&command).await?, 1)?))
+    }
+
+    /// Makes a lasting slot at the position of a temporary one, at once.
+    pub async fn keep_slot(&mut self, temporary: &str, slot: &str) -> Result<()> {
+        let query =
+            format!("SELECT pg_copy_logical_replication_slot({}, {}, false)", literal(temporary), literal(slot));
+        self.query(&query).await.map(drop)
     }
 
     /// Begins a transaction that sees exactly what has committed before the position that it gives. The slot that this takes
     /// ends with the connection, so an applier that has been replaced cannot disturb the subscription's own.
     pub async fn begin_snapshot(&mut self) -> Result<Lsn> {
         self.query("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
-        let slot = format!("shardline_copy_{:016x}", rand::random::<u64>());
-        let command = format!("CREATE_REPLICATION_SLOT {slot} TEMPORARY LOGICAL pgoutput (SNAPSHOT 'use')");
-        first(&self.query(&command).await?, 1)
+        Ok(self.create_temporary_slot("use").await?.1)
     }
 
     /// What the slot has been told that we have. None if this database has no such slot of pgoutput's.
@@ -102,7 +115,8 @@ impl Connection {
     }
 
     /// Fails unless the slot can deliver all changes since `position`. PostgreSQL would leave out silently what it cannot.
-    pub async fn check_slot(&mut self, subscription: &Subscription, slot: &str, position: Lsn) -> Result<()> {
+    /// Gives the earliest position from which it can.
+    pub async fn check_slot(&mut self, subscription: &Subscription, slot: &str, position: Lsn) -> Result<Lsn> {
         let end = self.log_end(subscription).await?;
         match self.confirmed_by(slot).await? {
             None => Err(unfit(&format!("replication slot \"{slot}\" does not exist on the source"))),
@@ -115,7 +129,7 @@ impl Connection {
             Some(_) if end < position => Err(unfit("the source is behind the subscription").with_detail(format!(
                 "Its log ends at {end} and the tables are at {position}. It was restored from an older copy."
             ))),
-            Some(_) => Ok(()),
+            Some(confirmed) => Ok(confirmed),
         }
     }
 
@@ -156,21 +170,52 @@ impl Connection {
         }
     }
 
-    /// To be asked after the copy, which holds the table's lock. A table that was rewritten since the snapshot looks empty in it.
-    pub async fn check_not_rewritten(&mut self, SubscribedTable { oid, name, .. }: &SubscribedTable) -> Result<()> {
+    /// Those that still exist, the largest first.
+    pub async fn by_size(&mut self, tables: &[SubscribedTable]) -> Result<Vec<Lockable>> {
+        let oids = Vec::from_iter(tables.iter().map(|table| table.oid.to_string())).join(",");
         let query = format!(
-            "SELECT 1 FROM pg_class WHERE oid IN (SELECT {oid}::oid UNION SELECT relid FROM pg_partition_tree({oid}::oid)) \
-             AND (relkind = 'r' AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid) OR {}::regclass <> {oid}::oid)",
-            literal(&quote_full_name(name))
+            "SELECT oid, CASE relkind WHEN 'p' THEN '' ELSE 'ONLY ' END || oid::regclass FROM pg_class WHERE oid = ANY ('{{{oids}}}') \
+             ORDER BY coalesce((SELECT sum(pg_relation_size(relid)) FROM pg_partition_tree(oid)), pg_relation_size(oid)) DESC, oid DESC"
         );
-        match self.query(&query).await?.is_empty() {
-            true => Ok(()),
-            false => Err(Error::new(
-                SqlState::SERIALIZATION_FAILURE,
-                format!("table \"{name}\" was rewritten on the source while it was being copied"),
-            )),
-        }
+        let lockable = |row: Vec<String>| {
+            let [oid, name] = row.try_into().map_err(|_| malformed())?;
+            Ok(Lockable(parsed(&oid)?, name))
+        };
+        self.query(&query).await?.into_iter().map(lockable).collect()
     }
+
+    /// To be asked right after the snapshot, in which a table that is rewritten later looks empty. Gives the oids in the order
+    /// in which `unlock_one` frees them, so that a small table, which a job may be waiting to truncate, is not held for long.
+    pub async fn lock_unchanged(&mut self, tables: &[Lockable]) -> Result<Vec<u32>> {
+        // Unlike LOCK, a query needs no privilege on the whole table.
+        let locks = String::from_iter(
+            tables.iter().map(|Lockable(_, name)| format!("SAVEPOINT t; SELECT FROM {name} LIMIT 0; ")),
+        );
+        self.query(&format!("SET LOCAL lock_timeout = {}; {locks} SET LOCAL lock_timeout = 0", LOCK_WAIT.as_millis()))
+            .await?;
+        for Lockable(oid, name) in tables {
+            let name = name.strip_prefix("ONLY ").unwrap_or(name);
+            let query = format!(
+                "SELECT 1 FROM pg_class WHERE oid IN (SELECT {oid}::oid UNION SELECT relid FROM pg_partition_tree({oid}::oid)) \
+                 AND (relkind = 'r' AND relfilenode IS DISTINCT FROM pg_relation_filenode(oid) OR {}::regclass <> {oid}::oid)",
+                literal(name)
+            );
+            if !self.query(&query).await?.is_empty() {
+                let message = format!("table {name} was rewritten on the source as its copy began");
+                return Err(Error::new(SqlState::SERIALIZATION_FAILURE, message));
+            }
+        }
+        Ok(tables.iter().rev().map(|table| table.0).collect())
+    }
+
+    pub async fn unlock_one(&mut self) -> Result<()> {
+        self.query("ROLLBACK TO t; RELEASE t; SET LOCAL lock_timeout = 0").await.map(drop)
+    }
+}
+
+pub fn another_history() -> Error {
+    unfit("the source's log has other transactions than those that the subscription has applied")
+        .with_detail("It was restored from an older copy, and has been written to since.")
 }
 
 fn unfit(message: &str) -> Error {
@@ -182,10 +227,10 @@ pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn parsed<T: FromStr>(text: &str) -> Result<T> {
+pub fn parsed<T: FromStr>(text: &str) -> Result<T> {
     text.parse().map_err(|_| malformed())
 }
 
-fn first<T: FromStr>(rows: &[Vec<String>], column: usize) -> Result<T> {
+pub fn first<T: FromStr>(rows: &[Vec<String>], column: usize) -> Result<T> {
     parsed(rows.first().and_then(|row| row.get(column)).ok_or_else(malformed)?)
 }

@@ -10,11 +10,11 @@ use sql::quote;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{
-    connection::{Connection, Reader, lost, malformed},
+    connection::{Connection, OVERSIZED, Reader, lost, malformed},
     publisher::literal,
 };
 
-/// The source's answers to these show how current an idle subscription is.
+/// The source's answers to these show how far it has read its log.
 const STATUS_EVERY: Duration = Duration::from_millis(500);
 
 /// Four times as long as a source that runs stays silent.
@@ -31,8 +31,10 @@ pub struct Stream {
 pub enum Event {
     /// A message of pgoutput's, and when the source sent it.
     Message(Bytes, i64),
+    /// A change of this table, whose row is too large.
+    Oversized(u32, Error),
     /// Every transaction that has committed before `through` was sent before this.
-    Progress { through: Lsn, sent_micros: i64, wants_answer: bool },
+    Progress { through: Lsn, wants_answer: bool },
 }
 
 impl Stream {
@@ -40,7 +42,7 @@ impl Stream {
         let names = literal(&Vec::from_iter(publications.iter().map(|name| quote(name))).join(","));
         let options = format!("proto_version '1', publication_names {names}");
         connection.send_query(&format!("START_REPLICATION SLOT {} LOGICAL {from} ({options})", quote(slot))).await?;
-        let (b'W', _) = timeout(SILENCE, connection.receive()).await.map_err(|_| silent())?? else {
+        let (b'W', _) = in_time(connection.receive()).await? else {
             return Err(malformed());
         };
         Ok(Self { connection, confirmed: from, status_due: Instant::now(), heard: Instant::now() })
@@ -56,8 +58,16 @@ impl Stream {
                 Ok(Some(Event::Message(body.slice_ref(reader.0), sent_micros)))
             }
             (b'd', Ok(b'k')) => {
-                let (through, sent_micros) = (Lsn(reader.u64()?), reader.time()?);
-                Ok(Some(Event::Progress { through, sent_micros, wants_answer: reader.u8()? == 1 }))
+                let (through, _sent_micros) = (Lsn(reader.u64()?), reader.time()?);
+                Ok(Some(Event::Progress { through, wants_answer: reader.u8()? == 1 }))
+            }
+            (OVERSIZED, Ok(b'd')) => {
+                let (_length, kind, _places_and_time) = (reader.u32()?, reader.u8()?, reader.bytes(24)?);
+                let error = self.connection.too_large(&body);
+                match (kind, reader.u8()?) {
+                    (b'w', b'I' | b'U' | b'D') => Ok(Some(Event::Oversized(reader.u32()?, error))),
+                    _ => Err(error),
+                }
             }
             (b'c' | b'C', _) => Err(lost("the source is shutting down")),
             _ => Err(malformed()),
@@ -105,8 +115,13 @@ impl Stream {
         status.put_u8(wants_answer.into());
         CopyData::new(&status[..]).map_err(Error::internal)?.write(&mut self.connection.outgoing);
         self.status_due = Instant::now() + STATUS_EVERY;
-        timeout(SILENCE, self.connection.flush()).await.map_err(|_| silent())?
+        in_time(self.connection.flush()).await
     }
+}
+
+/// For what a source that runs does at once.
+pub async fn in_time<T>(exchange: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(SILENCE, exchange).await.map_err(|_| silent())?
 }
 
 fn silent() -> Error {

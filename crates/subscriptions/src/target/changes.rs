@@ -6,13 +6,15 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use catalog::Snapshot;
 use expression::ColumnBuilder;
 use futures::{StreamExt, stream};
-use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, Type, hash::key_hashes, interrupt, schema_of};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, hash::key_hashes, interrupt, schema_of};
 use sql::{Parsed, ReplicatedChanges, Statement};
 use timeouts::Deadline;
 
 use super::{Begun, Target};
 use crate::{
     fold::{Fold, Row},
+    identity::{CLEARER_IDENTITY, Identity, Kind},
+    relations,
     source::pgoutput::{Field, Relation, Tuple},
 };
 
@@ -27,19 +29,29 @@ const QUOTED_BYTES: usize = 100;
 
 impl Target {
     pub async fn apply(&mut self, fold: Fold) -> Result<()> {
-        let (relation, rows) = (fold.relation.clone(), fold.into_rows());
+        let (relation, identity, rows) = (fold.relation.clone(), fold.identity.clone(), fold.into_rows());
         if rows.is_empty() {
             return Ok(());
         }
-        Deadline::default().within(Box::pin(self.apply_rows(&relation, rows))).await
+        let applied = Deadline::default().within(Box::pin(self.apply_rows(&relation, &identity, rows))).await;
+        applied.map_err(|error| match error.state {
+            SqlState::CARDINALITY_VIOLATION => names_several(&relation, &identity),
+            _ => error,
+        })
     }
 
-    async fn apply_rows(&mut self, relation: &Relation, rows: Vec<Row>) -> Result<()> {
-        let key = match relation.has_full_identity {
-            true => own_key(&*self.snapshot().await?, relation)?,
-            false => Some(relation.identity.clone()),
+    async fn apply_rows(&mut self, relation: &Relation, identity: &Identity, rows: Vec<Row>) -> Result<()> {
+        self.start_writing().await?;
+        let snapshot = self.snapshot().await?;
+        let own_key = own_key(&snapshot, relation, identity)?;
+        let mut changes = if identity.kind == Kind::Whole {
+            // Rows that are equal here are changed one at a time.
+            describe(relation, identity, own_key, &rows)
+        } else {
+            relations::check_key(relation, &identity.places, &relations::local_columns(&snapshot, &relation.name)?)?;
+            let changes = describe(relation, identity, Some(identity.places.clone()), &rows);
+            ReplicatedChanges { counts_rows: own_key.is_none(), ..changes }
         };
-        let mut changes = describe(relation, key, &rows);
         loop {
             let Begun { statement, mut run, mut record } =
                 self.begin(&Parsed::replicating(changes.clone()), true).await?;
@@ -47,7 +59,7 @@ impl Target {
                 return Err(Error::internal("changes were bound as no write"));
             };
             let (scope, types) = (run.scope.clone(), coordinator::input_types(&write));
-            let input = Input { relation, changes: &changes, types };
+            let input = Input { relation, old_places: &identity.places, changes: &changes, types };
             let batches = scope.guard(input.batches(&rows)).await.inspect_err(|error| record.end(Some(error)))?;
             if !changes.may_repeat && input.may_repeat(&batches) {
                 record.end(None);
@@ -55,6 +67,7 @@ impl Target {
                 continue;
             }
             drop(rows);
+            self.written.insert(write.table.id);
             let batches = Some(stream::iter(batches).map(Ok).boxed());
             let work = coordinator::execute_on(&mut run, &mut self.transaction, *write, batches);
             let outcome = scope.guard(Box::pin(work)).await;
@@ -64,12 +77,20 @@ impl Target {
     }
 }
 
-/// The places, among the source's columns, of a key of our table. It finds a row more cheaply than all columns do.
-fn own_key(snapshot: &Snapshot, relation: &Relation) -> Result<Option<Vec<usize>>> {
+fn names_several(relation: &Relation, identity: &Identity) -> Error {
+    let columns = Vec::from_iter(identity.places.iter().map(|&at| relation.columns[at].name.as_str())).join(", ");
+    let message = format!("a change of one row of the source's table \"{}\" fits several rows here", relation.name);
+    Error::new(SqlState::CARDINALITY_VIOLATION, message)
+        .with_detail(format!("The source names its row only by ({columns})."))
+        .with_hint(format!("Delete the rows that the source does not have. {CLEARER_IDENTITY}"))
+}
+
+/// The places, among the source's columns, of a key of our table that lies within the identity. No two rows agree in it.
+fn own_key(snapshot: &Snapshot, relation: &Relation, identity: &Identity) -> Result<Option<Vec<usize>>> {
     let Some(table) = interrupt::caught(|| snapshot.table(&relation.name))? else { return Ok(None) };
     let place = |&at: &usize| {
-        let own = Some(&table.columns[at]).filter(|own| own.not_null)?;
-        relation.columns.iter().position(|column| column.name == own.name)
+        let own = Some(&table.columns[at]).filter(|own| own.not_null || identity.kind != Kind::Whole)?;
+        identity.places.iter().copied().find(|&place| relation.columns[place].name == own.name)
     };
     let mut key: Option<Vec<_>> =
         table.properties.enforced_keys().find_map(|(_, key)| key.columns.iter().map(place).collect());
@@ -78,15 +99,20 @@ fn own_key(snapshot: &Snapshot, relation: &Relation) -> Result<Option<Vec<usize>
 }
 
 /// It names only what some row needs, since each part makes the statement dearer.
-fn describe(relation: &Relation, key: Option<Vec<usize>>, rows: &[Row]) -> ReplicatedChanges {
-    let (mut is_kept, mut is_changed) = (vec![false; relation.columns.len()], vec![false; relation.identity.len()]);
+fn describe(
+    relation: &Relation,
+    Identity { places, .. }: &Identity,
+    key: Option<Vec<usize>>,
+    rows: &[Row],
+) -> ReplicatedChanges {
+    let (mut is_kept, mut is_changed) = (vec![false; relation.columns.len()], vec![false; places.len()]);
     for (old, new) in rows.iter().filter_map(|row| row.old.as_ref().zip(row.new.as_ref())) {
         new.fields().zip(&mut is_kept).for_each(|(field, is_kept)| *is_kept |= field == Field::Kept);
-        let pairs = old.fields().zip(new.fields_at(&relation.identity));
+        let pairs = old.fields().zip(new.fields_at(places));
         pairs.zip(&mut is_changed).for_each(|((old, new), is_changed)| *is_changed |= old != new);
     }
     let any = |old, new| rows.iter().any(|row| (row.old.is_some(), row.new.is_some()) == (old, new));
-    let unchanged = relation.identity.iter().zip(is_changed).filter(|(_, is_changed)| !is_changed);
+    let unchanged = places.iter().zip(is_changed).filter(|(_, is_changed)| !is_changed);
     ReplicatedChanges {
         table: relation.name.clone(),
         columns: relation.columns.iter().map(|column| column.name.clone()).collect(),
@@ -95,20 +121,23 @@ fn describe(relation: &Relation, key: Option<Vec<usize>>, rows: &[Row]) -> Repli
         inserts: any(false, true),
         updates: any(true, true),
         deletes: any(true, false),
-        are_few: key.is_some() && rows.iter().map(|row| row_bytes(row, relation)).sum::<usize>() <= FEW_BYTES,
+        are_few: key.is_some() && rows.iter().map(|row| row_bytes(row, relation, places)).sum::<usize>() <= FEW_BYTES,
         may_repeat: key.is_none(),
-        identity: key.unwrap_or_else(|| relation.identity.clone()),
+        counts_rows: false,
+        identity: key.unwrap_or_else(|| places.clone()),
     }
 }
 
-fn row_bytes(row: &Row, relation: &Relation) -> usize {
-    let values = relation.columns.len() + relation.identity.len();
+fn row_bytes(row: &Row, relation: &Relation, identity: &[usize]) -> usize {
+    let values = relation.columns.len() + identity.len();
     [&row.old, &row.new].into_iter().flatten().map(Tuple::bytes).sum::<usize>() + values * VALUE_BYTES
 }
 
 /// The columns that `ReplicatedChanges` asks for.
 struct Input<'a> {
     relation: &'a Relation,
+    /// The places of the fields of an old tuple.
+    old_places: &'a [usize],
     changes: &'a ReplicatedChanges,
     types: Vec<Type>,
 }
@@ -124,7 +153,7 @@ impl Input<'_> {
             let mut bytes = 0;
             let fits = |row: &&Row| {
                 let before = bytes;
-                bytes += row_bytes(row, self.relation);
+                bytes += row_bytes(row, self.relation, self.old_places);
                 before < BATCH_BYTES
             };
             let (some, rest) = rows.split_at(rows.iter().take(BATCH_ROWS).take_while(fits).count());
@@ -139,7 +168,7 @@ impl Input<'_> {
         let ReplicatedChanges { columns, identity, sometimes_kept, .. } = self.changes;
         let (all, identity) = (Vec::from_iter(0..columns.len()), if self.has_old_rows() { &identity[..] } else { &[] });
         // An old tuple has only the source's identity, of which ours may be a part.
-        let within = Vec::from_iter(identity.iter().filter_map(|it| self.relation.identity.binary_search(it).ok()));
+        let within = Vec::from_iter(identity.iter().filter_map(|it| self.old_places.binary_search(it).ok()));
         let (new_types, old_types) = self.types.split_at(all.len());
         let mut arrays = self.values(rows.iter().map(|row| row.new.as_ref()), (&all, &all), new_types)?;
         if self.has_old_rows() {

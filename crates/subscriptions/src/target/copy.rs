@@ -18,11 +18,11 @@ const BUFFER_BYTES: usize = 4 * model::BATCH_BYTES;
 impl Target {
     /// `source` is in the transaction whose snapshot is to be copied.
     pub async fn copy(&mut self, source: &mut Connection, published: &Published) -> Result<()> {
-        Deadline::default().within(self.copy_rows(source, published)).await?;
-        source.check_not_rewritten(&published.table).await
+        Deadline::default().within(self.copy_rows(source, published)).await
     }
 
     async fn copy_rows(&mut self, source: &mut Connection, published: &Published) -> Result<()> {
+        self.start_writing().await?;
         let (name, columns) = (&published.table.name, &published.table.columns);
         relations::check_columns(name, columns, &relations::local_columns(&*self.snapshot().await?, name)?)?;
         let columns = Vec::from_iter(columns.iter().map(|column| quote(&column.name))).join(", ");
@@ -43,11 +43,17 @@ impl Target {
         let mut lines = Lines::new(&options).with_most_rows(formats::chunk_rows(&columns));
         let drawer = self.transaction.counters.drawer(&self.node.coordinator, &table, draws);
         let mut copy = CopyIn::start(run, move |error| record.end(error), drawer, columns, options, query);
+        let large_bytes = self.node.large_rows.least_bytes;
         source.begin_copy(published).await?;
         while let Some(line) = source.copied_row().await? {
+            let is_large = line.len() > large_bytes;
             lines.push(&line);
+            drop(line);
             while let Some(chunk) = lines.next_chunk()? {
                 push(&mut copy, &parser, &chunk).await?;
+            }
+            if is_large {
+                copy.drain().await;
             }
         }
         push(&mut copy, &parser, &lines.finish()?).await?;

@@ -70,7 +70,7 @@ impl Facts<'_> {
                 text(name),
                 text(state),
                 heard.and_then(|heard| heard.current_as_of).map_or(Value::Null, lag),
-                text(position),
+                text(position.lsn),
                 Value::Int(it.tables.len() as i64),
                 Value::Int(it.tables.iter().filter(|table| table.is_copied).count() as i64),
                 heard.map_or(Value::Null, |heard| self.name(heard.node)),

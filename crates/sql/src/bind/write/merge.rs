@@ -93,7 +93,7 @@ impl WriteBinder<'_, '_> {
     }
 
     /// Fails if two rows that are not `absent` from the table agree in the columns of `same_row`.
-    fn each_once(&mut self, mut plan: Logical, same_row: Vec<Column>, absent: Expr) -> Logical {
+    pub(super) fn each_once(&mut self, mut plan: Logical, same_row: Vec<Column>, absent: Expr) -> Logical {
         let number = self.queries.builder.number(&mut plan, WindowFunction::RowNumber, same_row, Vec::new());
         let is_first = Expr::from(number).compare(Comparison::Equal, bigint(1));
         let rule = (tree::any([absent, is_first]), "MERGE command cannot affect row a second time".into());

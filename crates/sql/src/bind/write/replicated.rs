@@ -35,6 +35,8 @@ pub struct ReplicatedChanges {
     pub deletes: bool,
     /// The old values may be NULL, and several changes may have the same. Each then takes one of the rows that have them.
     pub may_repeat: bool,
+    /// It fails with 21000 if the old values of a change are those of several rows.
+    pub counts_rows: bool,
     /// As `Chosen::are_few`.
     pub are_few: bool,
 }
@@ -63,11 +65,15 @@ impl WriteBinder<'_, '_> {
         let (scan, on) = match changes.may_repeat {
             true => {
                 let again = self.read_changes(&target.table, &positions, changes)?;
-                self.pair_equal_rows((scan, identity), &mut input, again)?
+                self.pair_equal_rows((scan, identity), &mut input, again, changes.counts_rows)?
             }
             false => (scan, izip!(input.old.clone(), identity).map(|(old, own)| equal(old, own)).collect()),
         };
-        let plan = self.join_changes(tree::take(&mut input.plan), scan, on, (changes.inserts, &input.has_old));
+        let mut plan = self.join_changes(tree::take(&mut input.plan), scan, on, (changes.inserts, &input.has_old));
+        if changes.counts_rows && !changes.may_repeat {
+            let same_change = self.queries.compute(&mut plan, input.old.clone())?;
+            plan = self.each_once(plan, same_change, tree::not(input.has_old.clone()));
+        }
         let effects = self.effects_of(&target, &positions, changes, input)?;
         let chosen = Chosen { plan, effects, order: Vec::new(), are_few: changes.are_few };
         self.change_rows("MERGE", target, chosen, (&[], Scope::default()))
@@ -101,12 +107,16 @@ impl WriteBinder<'_, '_> {
         (mut scan, identity): (Logical, Vec<Expr>),
         input: &mut Changes,
         mut again: Changes,
+        counts_rows: bool,
     ) -> Result<(Logical, Vec<Expr>)> {
         let own = self.exact_values(&mut scan, identity)?;
         let named = self.exact_values(&mut again.plan, again.old)?;
         let are_same =
             |others: &[Column]| izip!(others, &own).map(|(&it, &own)| tree::same(it, own, false)).collect_vec();
         scan = tree::join(JoinKind::Semi, scan, tree::filter(again.plan, [again.has_old]), are_same(&named));
+        if counts_rows {
+            scan = self.each_once(scan, own.clone(), Expr::FALSE);
+        }
         let old = self.exact_values(&mut input.plan, input.old.clone())?;
         let builder = &mut self.queries.builder;
         let group = [old.clone(), input.has_old.columns()].concat();

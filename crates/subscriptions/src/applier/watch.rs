@@ -1,0 +1,115 @@
+//! Watches the source's catalog beside its stream. Nothing commits that the source has written after the last look.
+
+use std::{collections::VecDeque, time::Duration};
+
+use catalog::subscription::Lsn;
+use model::{Error, Result};
+use tokio::time::Instant;
+
+use super::Applier;
+use crate::{
+    drift::{self, Drift},
+    relations,
+    source::{Connection, Look, in_time},
+};
+
+/// While no changes come it looks this often, but for no more than this part of the time.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const IDLE_TIME_DIVISOR: u32 = 20;
+
+/// Of the ends of the log that the stream has not reached. The oldest are kept, and the newest.
+const MOST_ENDS: usize = 64;
+
+pub struct Watch {
+    source: Connection,
+    pub look: Look,
+    pub next_look: Instant,
+    /// Where the source's log ended at some times.
+    ends: VecDeque<(Lsn, i64)>,
+}
+
+/// The transactions before a drift are applied. It is known which those are from their xids, or from where the log ended.
+#[derive(Clone)]
+pub struct Stop {
+    pub drift: Drift,
+    pub end: Lsn,
+}
+
+impl Stop {
+    pub fn comes_before(&self, commit: Lsn, xid: u32) -> bool {
+        commit >= self.end || self.drift.xid.is_some_and(|own| xid.wrapping_sub(own) as i32 >= 0)
+    }
+}
+
+impl Watch {
+    pub fn new(source: Connection) -> Self {
+        let look = Look { end: Lsn(0), micros: 0, tables: Default::default() };
+        Self { source, look, next_look: Instant::now(), ends: VecDeque::new() }
+    }
+
+    /// A time at which the source had committed nothing beyond `reached`, if a later one is known than before.
+    pub fn time_at(&mut self, reached: Lsn) -> Option<i64> {
+        let passed = self.ends.iter().take_while(|(end, _)| *end <= reached).count();
+        self.ends.drain(..passed).next_back().map(|(_, micros)| micros)
+    }
+}
+
+impl Applier {
+    /// Gives the earliest drift. Without one, the baselines move on.
+    pub(super) async fn look(&mut self, watch: &mut Watch) -> Result<Option<Stop>> {
+        let (began, ours, mut drifts) = (Instant::now(), self.node.coordinator.catalog.latest(), Vec::new());
+        let copied = || self.subscription.tables.iter().filter(|table| table.is_copied);
+        watch.look = in_time(watch.source.look(copied())).await?;
+        for table in copied() {
+            drifts.extend(in_time(drift::of(table, &watch.look, &mut watch.source, &ours)).await?);
+        }
+        watch.next_look = began + LOOK_EVERY.max(IDLE_TIME_DIVISOR * began.elapsed());
+        let is_accepted = self.subscription.skipped == Some(self.place_of_drifts());
+        // Any xid serves as the origin, since they wrap around.
+        let origin = drifts.iter().find_map(|it| it.xid).unwrap_or(0);
+        let earliest = drifts.iter().min_by_key(|it| (it.xid.map(|xid| xid.wrapping_sub(origin) as i32), !it.lasts));
+        if let Some(drift) = earliest.filter(|_| !is_accepted).cloned() {
+            return Ok(Some(Stop { end: if drift.xid.is_some() { watch.look.end } else { self.position }, drift }));
+        }
+        for table in self.subscription.tables.iter_mut().filter(|table| table.is_copied) {
+            let now = watch.look.tables.get(&table.oid);
+            let mut local = table.baseline.as_ref().and_then(|it| it.local);
+            let has_drifted = drifts.iter().any(|it| it.oid == table.oid);
+            if has_drifted {
+                table.columns.sort_by_key(|it| now.and_then(|now| now.column(&it.name)).map(|it| it.number));
+                (table.name, local) = (now.map_or(&table.name, |now| &now.name).clone(), None);
+            }
+            let local = if local.is_some() { local } else { relations::local_id(&ours, &table.name)? };
+            let baseline = Some(drift::baseline(table, now, local));
+            self.has_changed_tables |= has_drifted || table.baseline != baseline && self.keeps_baselines;
+            table.baseline = baseline;
+        }
+        watch.ends.truncate(MOST_ENDS - 1);
+        watch.ends.push_back((watch.look.end, watch.look.micros));
+        Ok(None)
+    }
+
+    /// What SKIP takes in order to accept them. No record of the log begins there, since those are aligned.
+    pub(super) fn place_of_drifts(&self) -> Lsn {
+        Lsn(self.position.0 + 1)
+    }
+
+    /// For when all transactions before the drift have been applied. One that lasts is recorded, so that it outlives its traces.
+    pub(super) async fn halt(&mut self, Drift { oid, error, lasts, .. }: Drift) -> Error {
+        let baseline = self.subscription.tables.iter_mut().find(|it| it.oid == oid).and_then(|it| it.baseline.as_mut());
+        if let Some(baseline) = baseline.filter(|it| lasts && self.keeps_baselines && it.divergence.is_none()) {
+            (baseline.divergence, self.has_changed_tables) = (Some(error.message.clone()), true);
+            if let Err(failure) = self.commit(self.position).await {
+                return failure;
+            }
+        }
+        if error.hint.as_ref().is_some_and(|hint| hint != relations::COPY_AGAIN) {
+            return error;
+        }
+        let (name, place) = (sql::quote(&self.name), self.place_of_drifts());
+        let accept = format!(
+            "To go on with the rows of all tables as they are, run ALTER SUBSCRIPTION {name} SKIP (lsn = '{place}')."
+        );
+        error.with_hint(format!("{} {accept}", relations::COPY_AGAIN))
+    }
+}

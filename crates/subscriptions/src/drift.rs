@@ -1,0 +1,137 @@
+//! What the source has done to a table's rows without sending a change, as its catalog shows it.
+//!
+//! Where the catalog leaves a doubt, it counts as such a change. An admin can accept it with SKIP.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use catalog::{
+    Snapshot,
+    subscription::{Baseline, SeenColumn, SeenPart, SubscribedTable},
+};
+use model::{Error, Result, SqlState, TableId};
+
+use crate::{
+    relations,
+    source::{Connection, Filling, Look, Seen},
+};
+
+#[derive(Clone)]
+pub struct Drift {
+    pub oid: u32,
+    pub error: Error,
+    /// The transaction that has caused it, if that is known.
+    pub xid: Option<u32>,
+    /// Our rows stay wrong, whatever becomes of the definitions. Only a new copy mends it.
+    pub lasts: bool,
+}
+
+impl Drift {
+    pub fn lasting(oid: u32, message: String, xid: Option<u32>) -> Self {
+        Self { oid, error: Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message), xid, lasts: true }
+    }
+}
+
+/// Since the table's baseline.
+pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, ours: &Snapshot) -> Result<Vec<Drift>> {
+    let Some(old) = &known.baseline else { return Ok(Vec::new()) };
+    if let Some(message) = &old.divergence {
+        return Ok(vec![Drift::lasting(known.oid, message.clone(), None)]);
+    }
+    let mut drifts = Vec::from_iter(of_names(known, old.local, look, ours)?);
+    // A baseline has no parts if the table was gone from the start.
+    let Some(now) = look.tables.get(&known.oid).filter(|_| !old.parts.is_empty()) else { return Ok(drifts) };
+    let (oid, table) = (known.oid, &known.name);
+    let mut lasting = |what: String, xid| drifts.push(Drift::lasting(oid, what, xid));
+
+    let old_parts = BTreeMap::from_iter(old.parts.iter().map(|it| ((it.oid, it.xid), it)));
+    let (mut is_rewritten, mut kept_parts) = (false, 0);
+    for &(SeenPart { oid, xid, file, toast }, was_empty) in &now.parts {
+        if let Some(old) = old_parts.get(&(oid, xid)) {
+            is_rewritten |= old.file != file && (old.toast == 0 || old.toast != toast);
+            kept_parts += 1;
+        } else if !was_empty && source.has_rows_of(oid, xid, true).await? {
+            lasting(format!("a partition with rows was attached to the source's table \"{table}\""), Some(xid));
+        }
+    }
+    if kept_parts < old_parts.len() {
+        lasting(format!("a partition of the source's table \"{table}\" was detached or dropped"), None);
+    }
+
+    let followed = BTreeSet::from_iter(known.columns.iter().map(|it| it.name.as_str()));
+    let is_followed = |it: &SeenColumn| followed.contains(it.column.name.as_str());
+    let by_name = BTreeMap::from_iter(old.columns.iter().map(|it| (it.column.name.as_str(), it)));
+    let by_number = BTreeMap::from_iter(old.columns.iter().map(|it| (it.number, it)));
+    let type_of = |it: &SeenColumn| (it.column.type_oid, it.column.type_modifier);
+    let last_followed = old.columns.iter().filter(|it| is_followed(it)).map(|it| it.number).max();
+    // Whether that transaction had another reason to rewrite the table. A change of a type also touches other columns.
+    let is_explained = |suspect: &SeenColumn| {
+        let mut others = now.columns.iter().filter(|(it, _)| it.xid == suspect.xid && it.number != suspect.number);
+        others.any(|(it, filling)| {
+            by_number.get(&it.number).map_or(*filling == Filling::Generated, |old| type_of(old) != type_of(it))
+        })
+    };
+    let mut retyped = Vec::new();
+    for (new, filling) in &now.columns {
+        let (name, before) = (&new.column.name, by_number.get(&new.number));
+        if is_followed(new) && by_name.get(name.as_str()).is_some_and(|old| old.number != new.number) {
+            let what = format!(
+                "column \"{name}\" of the source's table \"{table}\" has been replaced by another of that name"
+            );
+            lasting(what, Some(new.xid));
+            continue;
+        }
+        // A column that was added lately may be published, although no change has shown it yet.
+        let matters = *filling != Filling::Generated && (is_followed(new) || Some(new.number) > last_followed);
+        let is_written = match before {
+            _ if !is_rewritten || !matters || new.has_missing => false,
+            Some(old) if old.xid == new.xid => false,
+            Some(old) if type_of(old) != type_of(new) => {
+                retyped.extend(is_followed(new).then_some(new));
+                false
+            }
+            Some(old) if !old.has_missing => !is_explained(new),
+            None if *filling == Filling::Default => true,
+            // Any rewrite changes the definition of a column that was added with a constant default. VACUUM FULL does too.
+            _ => !is_explained(new) && source.has_rows_of(oid, new.xid, false).await?,
+        };
+        if is_written {
+            lasting(format!("column \"{name}\" of the source's table \"{table}\" was rewritten"), Some(new.xid));
+        }
+    }
+    for new in retyped {
+        let ours = relations::local_columns(ours, table).unwrap_or_default();
+        let error = relations::check_retyped(table, &new.column, &ours).err();
+        drifts.extend(error.map(|error| Drift { oid, error, xid: Some(new.xid), lasts: false }));
+    }
+    Ok(drifts)
+}
+
+/// Finds a name that stands for another table than before, on one side only.
+fn of_names(known: &SubscribedTable, local: Option<TableId>, look: &Look, ours: &Snapshot) -> Result<Option<Drift>> {
+    let Some(named) = relations::local_id(ours, &known.name)?.filter(|_| local.is_some()) else { return Ok(None) };
+    let drift = |error, xid| Drift { oid: known.oid, error, xid, lasts: false };
+    if Some(named) == local {
+        let usurper = look.tables.iter().find(|(oid, it)| **oid != known.oid && it.name == known.name);
+        return Ok(usurper.map(|(_, it)| drift(relations::replaced(&known.name), Some(it.xid))));
+    }
+    let has_followed = match look.tables.get(&known.oid) {
+        Some(now) => relations::local_id(ours, &now.name)? == local,
+        None => true,
+    };
+    Ok((!has_followed).then(|| drift(relations::replaced_here(&known.name), None)))
+}
+
+/// For a table whose rows are in `local`. It remembers the followed columns that are gone, in case their names come back.
+pub fn baseline(known: &SubscribedTable, now: Option<&Seen>, local: Option<TableId>) -> Box<Baseline> {
+    let Some(now) = now else { return Box::new(Baseline { local, ..Baseline::default() }) };
+    let mut gone = BTreeSet::from_iter(known.columns.iter().map(|it| &it.name));
+    now.columns.iter().for_each(|(it, _)| _ = gone.remove(&it.column.name));
+    let remembered = known.baseline.iter().flat_map(|it| &it.columns).filter(|it| gone.contains(&it.column.name));
+    let columns = remembered.chain(now.columns.iter().map(|(it, _)| it)).cloned().collect();
+    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|&(it, _)| it).collect(), divergence: None })
+}
+
+/// For a table whose rows are right as of `look`, in ours of its name.
+pub fn first_baseline(table: &SubscribedTable, look: &Look, ours: &Snapshot) -> Result<Box<Baseline>> {
+    Ok(baseline(table, look.tables.get(&table.oid), relations::local_id(ours, &table.name)?))
+}

@@ -1,0 +1,138 @@
+//! A look at the source's catalog, for what its stream does not tell.
+
+use std::collections::BTreeMap;
+
+use catalog::subscription::{Lsn, SeenColumn, SeenPart, SourceColumn, SubscribedTable};
+use model::{FullName, Result};
+
+use super::{
+    connection::{Connection, malformed},
+    publisher::{first, literal, parsed},
+};
+
+/// A table's first rows stand for all, since a rewrite or an ATTACH brings all of them at once.
+const SAMPLED_ROWS: usize = 10_000;
+
+pub struct Look {
+    /// The end of the source's log, and its time, just before its catalog was read.
+    pub end: Lsn,
+    pub micros: i64,
+    /// By their oids. A table that only has the name of one that was asked for has no columns or parts.
+    pub tables: BTreeMap<u32, Seen>,
+}
+
+pub struct Seen {
+    pub name: FullName,
+    /// The transaction that last changed its row of `pg_class`.
+    pub xid: u32,
+    pub columns: Vec<(SeenColumn, Filling)>,
+    /// With whether it was made as a partition, and so had no rows then.
+    pub parts: Vec<(SeenPart, bool)>,
+    /// The numbers of the columns of each unique index that holds at all times.
+    pub keys: Vec<Vec<u16>>,
+}
+
+/// Where a column's value comes from if an insert gives none.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Filling {
+    Null,
+    Default,
+    Generated,
+}
+
+impl Connection {
+    /// It takes no lock on the tables.
+    pub async fn look<'a>(&mut self, tables: impl Iterator<Item = &'a SubscribedTable>) -> Result<Look> {
+        let rows = self
+            .query(
+                "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
+                 (extract(epoch FROM statement_timestamp()) * 1000000)::int8",
+            )
+            .await?;
+        let mut look = Look { end: first(&rows, 0)?, micros: first(&rows, 1)?, tables: BTreeMap::new() };
+        let wanted =
+            tables.map(|it| format!("({}::oid, {}, {})", it.oid, literal(&it.name.schema), literal(&it.name.name)));
+        let wanted = Vec::from_iter(wanted).join(", ");
+        if wanted.is_empty() {
+            return Ok(look);
+        }
+        // ATTACH rewrites the row of each column in `pg_attribute`, but not that of `ctid`.
+        let query = format!(
+            "WITH RECURSIVE wanted (oid, schema, name) AS (VALUES {wanted}), \
+             tree (root, oid, xid) AS (SELECT oid, oid, '0' FROM wanted UNION ALL \
+                SELECT root, inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid \
+                WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p') \
+             SELECT 1, c.oid, nspname::text, c.xmin::text, relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
+                WHERE c.oid IN (SELECT oid FROM wanted UNION SELECT c.oid FROM wanted JOIN pg_namespace n ON nspname = schema::name \
+                JOIN pg_class c ON (relname, relnamespace) = (name::name, n.oid)) \
+             UNION ALL SELECT 2, attrelid, attname, a.xmin::text, concat_ws(' ', attnum, atttypid, atttypmod, atthasmissing, \
+                CASE WHEN attgenerated <> '' THEN 'g' WHEN atthasdef OR attidentity <> '' THEN 'd' ELSE 'n' END) \
+                FROM wanted JOIN pg_attribute a ON attrelid = wanted.oid WHERE attnum > 0 AND NOT attisdropped \
+             UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
+                WHERE a.attrelid = c.oid AND a.attnum > 0 AND s.attrelid = c.oid AND s.attnum = -1 \
+                AND a.xmin = s.xmin AND a.cmin = s.cmin AND a.attinhcount > 0)) FROM tree JOIN pg_class c USING (oid) \
+             UNION ALL SELECT 4, indrelid, '', '0', array_to_string(indkey[:indnkeyatts - 1], ' ') FROM wanted \
+                JOIN pg_index ON indrelid = wanted.oid WHERE indisunique AND indimmediate AND indisvalid AND indpred IS NULL \
+             ORDER BY 1"
+        );
+        for row in self.query(&query).await? {
+            let [kind, oid, name, xid, rest] = row.try_into().map_err(|_| malformed())?;
+            let (oid, xid) = (parsed(&oid)?, parsed(&xid)?);
+            if kind == "1" {
+                let (name, (columns, parts, keys)) = (FullName { schema: name, name: rest }, Default::default());
+                look.tables.insert(oid, Seen { name, xid, columns, parts, keys });
+                continue;
+            }
+            let seen = look.tables.get_mut(&oid).ok_or_else(malformed)?;
+            match (kind.as_str(), &Vec::from_iter(rest.split(' '))[..]) {
+                ("2", &[number, type_oid, modifier, has_missing, filling]) => {
+                    let column = SourceColumn { name, type_oid: parsed(type_oid)?, type_modifier: parsed(modifier)? };
+                    let filling = match filling {
+                        "g" => Filling::Generated,
+                        "d" => Filling::Default,
+                        _ => Filling::Null,
+                    };
+                    let (number, has_missing) = (parsed(number)?, has_missing == "t");
+                    seen.columns.push((SeenColumn { column, number, xid, has_missing }, filling));
+                }
+                ("3", &[oid, file, toast, was_empty]) => seen.parts.push((
+                    SeenPart { oid: parsed(oid)?, xid, file: parsed(file)?, toast: parsed(toast)? },
+                    was_empty == "t",
+                )),
+                ("4", numbers) => seen.keys.push(numbers.iter().map(|it| parsed(it)).collect::<Result<_>>()?),
+                _ => return Err(malformed()),
+            }
+        }
+        for seen in look.tables.values_mut() {
+            seen.columns.sort_by_key(|(column, _)| column.number);
+            seen.parts.sort_by_key(|(part, _)| part.oid);
+        }
+        Ok(look)
+    }
+
+    /// Whether the table has a row that this transaction has written or, with `or_earlier`, one that began before it.
+    /// Without the right to see that, any row counts.
+    pub async fn has_rows_of(&mut self, oid: u32, xid: u32, or_earlier: bool) -> Result<bool> {
+        let query = format!(
+            "SELECT oid::regclass, has_table_privilege(oid, 'SELECT'), relkind = 'p' OR pg_relation_size(oid) > 0 \
+             FROM pg_class WHERE oid = {oid}"
+        );
+        let Some(row) = self.query(&query).await?.pop() else { return Ok(true) };
+        let [name, may_read, has_pages] = row.try_into().map_err(|_| malformed())?;
+        if may_read != "t" {
+            return Ok(has_pages == "t");
+        }
+        let comparison = if or_earlier { ">=" } else { "=" };
+        let query = format!(
+            "SELECT 1 FROM (SELECT xmin FROM {name} LIMIT {SAMPLED_ROWS}) sample \
+             WHERE age(xmin) {comparison} age('{xid}'::xid) LIMIT 1"
+        );
+        Ok(!self.query(&query).await?.is_empty())
+    }
+}
+
+impl Seen {
+    pub fn column(&self, name: &str) -> Option<&SeenColumn> {
+        self.columns.iter().map(|(seen, _)| seen).find(|seen| seen.column.name == name)
+    }
+}

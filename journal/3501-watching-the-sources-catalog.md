@@ -1,0 +1,47 @@
+# Watching the source's catalog
+
+## The problem
+
+PostgreSQL sends nothing for the rows that `ALTER TABLE` rewrites or attaches, and its descriptions have no column numbers. So the tables could differ for good while the state was `streaming` (bug 3505).
+
+## The design
+
+Before each commit, an ordinary connection reads the followed tables' rows of `pg_class`, `pg_attribute` and `pg_inherits`, without locks. They are compared with a baseline in our catalog.
+A look is left out if the last one began after all that is to commit, as in a backlog. An event trigger on the source would be exact, but needs a superuser and changes the source.
+
+### Where to stop
+
+The catalog is today's, and the stream may be far behind.
+
+| option | verdict |
+|---|---|
+| At once | Earlier transactions stay unapplied. Kept for a partition that is gone, which leaves no row with an xid |
+| At the end of the log | Later transactions are applied to wrong rows, and a user who waits for a mark is misled |
+| At the table's next description | It may never come, and each connection begins with one |
+| Before the first transaction whose xid is not below the `xmin` of the changed row | Chosen. It is exact but for transactions that overlap the change |
+
+### What counts as a rewrite
+
+`USING` without a new type shows only as a new file and a new `xmin` of the column. Each refinement came from a false alarm:
+
+- TRUNCATE and VACUUM FULL give a new file too, and `SET DEFAULT` a new `xmin`. But only ALTER TABLE gives the table of large values a new oid. A table without one keeps the doubt.
+- Any rewrite clears `atthasmissing`, and so touches a column that was added with a default. There the first rows are asked whether they have that `xmin`.
+- A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a transaction that has retyped a column explains the others.
+
+A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others. Any other new partition is asked for rows that are no younger than its ATTACH.
+
+### Ending the stop
+
+The stop is written into the baseline, since its traces can vanish: the partition is dropped again, and our rows are still wrong.
+
+| question | answer |
+|---|---|
+| Should the new copy replace our rows? | No. Users and other subscriptions may have written some. It waits until the table is empty |
+| Should `copy_data = false` accept the rows as they are? | No. An admin who adds another table would give up a due copy unawares |
+| Then how does one keep the rows of a dropped partition? | By SKIP, at the position plus one, where no record can begin. While it is stopped, the position does not move |
+
+## Not noticed
+
+- The TRUNCATE of one partition of a published root. It looks like VACUUM FULL, or like the TRUNCATE of the root that is still to come in the stream.
+- A `USING` that comes with a new type is left to the admin, who must give the same one here.
+- Changes of the publication itself, which are the admin's choice.

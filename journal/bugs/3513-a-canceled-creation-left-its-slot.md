@@ -1,0 +1,13 @@
+# A canceled CREATE SUBSCRIPTION left its slot
+
+**Found by** its author, who listed it as a known issue.
+
+**How it showed.** The source finished the slot after the statement had been canceled or its node had died, and kept its log from then on.
+
+**Cause.** The lasting slot was made first, in a wait that takes as long as the source's open transactions.
+
+**Fix.** The wait is for a temporary slot. Then a task that no cancel stops records the subscription as disabled, copies the slot, and enables it. If the statement is gone by then, it drops both. A node that dies in between leaves a disabled subscription, which DROP removes with its slot.
+
+**Test.** `subscriptions::progress::a_creation_that_is_canceled_or_whose_node_dies_leaves_no_slot`.
+
+**Cost.** A second slot during the statement, and one more commit.

@@ -1,0 +1,197 @@
+//! What the source changes without sending it stops a subscription, until the table has been copied again.
+
+use std::process::Command;
+
+use super::Pair;
+use crate::{harness::eventually, known_bug};
+
+const ALL: &str = "SELECT id, a, b FROM t";
+
+const REFRESH: &str = "ALTER SUBSCRIPTION s REFRESH PUBLICATION";
+
+/// The source's table `t` is partitioned, and published by its root.
+async fn following() -> Pair {
+    let pair = Pair::start(2, "CREATE TABLE marks (n int)").await;
+    pair.ours.run("CREATE TABLE t (id int, a int, b int, note text)").await;
+    pair.theirs
+        .run(
+            "CREATE TABLE t (id int PRIMARY KEY, note text, a int, b int) PARTITION BY RANGE (id);
+             CREATE TABLE t1 PARTITION OF t FOR VALUES FROM (0) TO (10); CREATE TABLE t2 PARTITION OF t FOR VALUES FROM (10) TO (20);
+             INSERT INTO t SELECT i, '', i, -i FROM generate_series(1, 19) i;
+             CREATE PUBLICATION root FOR TABLE t, marks WITH (publish_via_partition_root)",
+        )
+        .await;
+    pair.subscribe("root").await;
+    pair.agree_on(ALL).await;
+    pair
+}
+
+const ATTACH: &str = "CREATE TABLE t3 (LIKE t); INSERT INTO t3 VALUES (20, '', 0, 0);
+    ALTER TABLE t ATTACH PARTITION t3 FOR VALUES FROM (20) TO (30)";
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn rows_that_change_unsent_stop_it_after_the_earlier_transactions_until_they_are_copied_again() {
+    let pair = following().await;
+    for (change, complaint) in [
+        ("ALTER TABLE t DROP b; ALTER TABLE t ADD b int", "replaced by another of that name"),
+        (
+            "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b",
+            "replaced by another",
+        ),
+        ("ALTER TABLE t ALTER b TYPE int USING b * 2", "was rewritten"),
+        (ATTACH, "was attached"),
+    ] {
+        pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+        pair.theirs.run("TRUNCATE marks; INSERT INTO marks VALUES (1)").await;
+        pair.theirs.run(change).await;
+        pair.theirs.run("INSERT INTO marks VALUES (2)").await;
+        pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+        pair.stops_with(complaint).await;
+        assert_eq!(pair.ours.rows("SELECT * FROM marks").await, ["1"], "{change}");
+        pair.ours.run(&format!("{REFRESH} WITH (copy_data = false)")).await;
+        pair.stops_with("must be copied again, and still has rows").await;
+        pair.ours.run("TRUNCATE t").await;
+        pair.agree_on(ALL).await;
+        pair.agree_on("SELECT * FROM marks").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn such_a_stop_outlives_its_cause_and_only_skip_accepts_it() {
+    let pair = following().await;
+    pair.theirs.run(ATTACH).await;
+    pair.stops_with("was attached").await;
+    pair.theirs.run("DROP TABLE t3; INSERT INTO marks VALUES (1)").await;
+    pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+    pair.skip(&pair.stops_with("was attached").await).await;
+    pair.agree_on("SELECT * FROM marks").await;
+
+    pair.theirs.run("DROP TABLE t1; INSERT INTO marks VALUES (2)").await;
+    pair.skip(&pair.stops_with("was detached or dropped").await).await;
+    pair.agree_on("SELECT * FROM marks").await;
+    assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "19");
+
+    // Only the stream shows names that were swapped for a moment.
+    let swap = "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b";
+    pair.theirs.run(&format!("{swap}; UPDATE t SET a = 0; {swap}")).await;
+    pair.stops_with("replaced by another").await;
+    pair.ours.run(&format!("TRUNCATE t; {REFRESH}")).await;
+    pair.agree_on(ALL).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn changes_of_the_catalog_that_leave_the_rows_alone_do_not_stop_it() {
+    let pair = following().await;
+    pair.ours.run("ALTER TABLE t ADD c int DEFAULT 7").await;
+    for changes in [
+        &["ALTER TABLE t ADD c int DEFAULT 7"][..],
+        &["VACUUM FULL t", "ALTER TABLE t ALTER a SET DEFAULT 1"],
+        &["CREATE TABLE t3 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t VALUES (20)"],
+        &["CREATE TABLE t4 (LIKE t); ALTER TABLE t ATTACH PARTITION t4 DEFAULT", "INSERT INTO t VALUES (30)"],
+        &["TRUNCATE t; INSERT INTO t VALUES (1, '', 1, 1); ALTER TABLE t ALTER b SET NOT NULL"],
+    ] {
+        pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+        for change in changes {
+            pair.theirs.run(change).await;
+        }
+        pair.theirs.run("UPDATE t SET b = b + 1; INSERT INTO marks VALUES (1)").await;
+        pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+        pair.agree_on("SELECT * FROM marks").await;
+        pair.agree_on("SELECT id, a, b, c FROM t").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_partition_that_is_truncated_alone_is_noticed() {
+    let pair = following().await;
+    pair.theirs.run("TRUNCATE t1; INSERT INTO marks VALUES (1)").await;
+    let has_stopped = async || pair.shown("state").await == "stopped";
+    eventually("it goes on or stops", async || has_stopped().await || pair.ours.rows("TABLE marks").await == ["1"])
+        .await;
+    let held = has_stopped().await || pair.ours.row("SELECT count(*) FROM t").await == "10";
+    known_bug::shows("a subscription notices the TRUNCATE of one partition of a published root", held);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn tables_are_followed_by_their_identity_on_both_sides() {
+    let pair = Pair::start(2, "CREATE TABLE t (id int); CREATE TABLE u (id int)").await;
+    pair.theirs.run("INSERT INTO t VALUES (1); INSERT INTO u VALUES (2)").await;
+    pair.subscribe("p").await;
+    let all = "SELECT 't', id FROM t UNION ALL SELECT 'u', id FROM u";
+    pair.agree_on(all).await;
+    let swap = "ALTER TABLE t RENAME TO x; ALTER TABLE u RENAME TO t; ALTER TABLE x RENAME TO u";
+    for mend in [swap.into(), format!("{REFRESH}; TRUNCATE t, u")] {
+        pair.theirs.run(&format!("{swap}; INSERT INTO t VALUES (3); INSERT INTO u VALUES (4)")).await;
+        pair.stops_with("has been replaced").await;
+        pair.ours.run(&mend).await;
+        pair.agree_on(all).await;
+    }
+
+    pair.theirs.run("ALTER TABLE t RENAME TO old; CREATE TABLE t (id int); INSERT INTO t VALUES (5)").await;
+    pair.stops_with("has been replaced").await;
+    pair.ours.run("TRUNCATE t; CREATE TABLE old (id int)").await;
+    pair.ours.run(REFRESH).await;
+    pair.agree_on(&format!("{all} UNION ALL SELECT 'old', id FROM old")).await;
+
+    pair.ours.run("DROP TABLE u; CREATE TABLE u (id int)").await;
+    pair.stops_with("table \"u\" here has been replaced").await;
+    pair.ours.run(REFRESH).await;
+    pair.agree_on(all).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_refresh_without_a_copy_keeps_the_copies_that_are_due() {
+    let pair = Pair::start(1, "CREATE TABLE t (id int)").await;
+    pair.theirs.run("INSERT INTO t VALUES (1)").await;
+    pair.subscribe("p WITH (enabled = false)").await;
+    pair.on_both("CREATE TABLE u (id int)").await;
+    pair.theirs.run("INSERT INTO u VALUES (1)").await;
+    pair.ours.run(&format!("{REFRESH} WITH (copy_data = false); ALTER SUBSCRIPTION s ENABLE")).await;
+    pair.agree_on("SELECT * FROM t").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_source_that_was_put_back_stops_it_however_much_it_has_written_since() {
+    // The source loses a transaction, or only some of its log, in whose place it then has one.
+    for lost in ["t", "unpublished"] {
+        let mut pair = Pair::start(1, "CREATE TABLE t (id int); CREATE TABLE unpublished (id int)").await;
+        pair.theirs.run("CREATE PUBLICATION one FOR TABLE t; INSERT INTO t VALUES (0)").await;
+        pair.subscribe("one").await;
+        pair.agree_on("SELECT * FROM t").await;
+        let server = &pair.source.server;
+        let (data, old) = (server.data(), server.data().with_file_name("old"));
+        server.stop("fast").unwrap();
+        assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
+        pair.source.start_again();
+        pair.theirs = pair.source.connect().await;
+        pair.theirs.run(&format!("INSERT INTO {lost} SELECT generate_series(1, 1000)")).await;
+        let has_passed = format!("'{}'", pair.theirs.row("SELECT pg_current_wal_flush_lsn()").await);
+        eventually("the position has passed that", async || {
+            pair.theirs.row(&format!("SELECT pg_lsn '{}' >= {has_passed}", pair.shown("position").await)).await == "t"
+        })
+        .await;
+        pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+        let before = pair.ours.row("SELECT count(*), sum(id) FROM t").await;
+
+        server.stop("fast").unwrap();
+        std::fs::remove_dir_all(&data).unwrap();
+        std::fs::rename(old, data).unwrap();
+        pair.source.start_again();
+        pair.theirs = pair.source.connect().await;
+        let first = if lost == "t" { "unpublished" } else { "t" };
+        pair.theirs.run(&format!("INSERT INTO {first} VALUES (-1)")).await;
+        pair.theirs.run("INSERT INTO t SELECT generate_series(1, 5000)").await;
+        for _ in 0..2 {
+            pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+            pair.stops_with("has other transactions").await;
+            assert_eq!(pair.ours.row("SELECT count(*), sum(id) FROM t").await, before);
+        }
+    }
+}
