@@ -91,7 +91,7 @@ impl Change {
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
             Self::Decided(_) => ClusterVersion::V10,
-            Self::Subscription(_) => ClusterVersion::V8,
+            Self::Subscription(change) => change.since(),
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }
     }
@@ -134,6 +134,7 @@ impl Premise {
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
             Self::NothingQuotes(_) => ClusterVersion::V7,
+            Self::StillDropped(_) | Self::NothingBroughtBack(_) | Self::ReadableLater(_) => ClusterVersion::V10,
         }
     }
 }

@@ -144,6 +144,17 @@ impl Transaction {
         Ok((self.peek(node).await?, lent))
     }
 
+    /// Makes the other writers of these tables wait until it ends, but each only for so long. It must come before the first
+    /// statement, so that the snapshot has all that they have written.
+    pub async fn hold_writers(&mut self, node: &Coordinator, tables: &[TableId], longest: Duration) -> Result<()> {
+        let intent = self.intent.insert(node.catalog.begin_write().await?);
+        for &table in tables {
+            keys::ask_others_to_wait(node, intent, Change::HoldWriters { table, millis: longest.as_millis() as u32 })
+                .await?;
+        }
+        Ok(())
+    }
+
     /// Opens its intent. It takes the snapshot too, unless there is one or it must first wait for a turn.
     async fn begin_writing(&mut self, node: &Coordinator, user: &str) -> Result<Option<Ticket>> {
         let begin = async {
@@ -521,9 +532,8 @@ impl Transaction {
         let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
         let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
         changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
-        if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
-            changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));
-        }
+        let has_used_rows = !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone();
+        changes.extend(crate::clones::premises(&self.changes, pin.snapshot(), self.stands_alone() && !has_used_rows));
         let reliances = if version >= ClusterVersion::V4 { self.reliances() } else { BTreeMap::new() };
         let deleting = self.writes.iter().filter(|(_, it)| it.deleted_rows() > 0 && version >= ClusterVersion::V4);
         deleting.for_each(|(table, _)| self.claims.queue_for(table.id));

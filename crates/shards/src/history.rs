@@ -152,7 +152,9 @@ impl Shards {
 fn spent(latest: &Snapshot, states: &[PastState], ended: &BTreeSet<TableId>) -> Vec<TableId> {
     let dropped = BTreeSet::from_iter(states.iter().filter(|it| it.ended_by == Ending::Drop).map(|it| it.origin));
     let is_spent = |state: &PastState| {
-        let has_table = dropped.contains(&state.origin) || latest.table_by_origin(state.origin).is_some();
+        let has_table = dropped.contains(&state.origin)
+            || latest.table_by_origin(state.origin).is_some()
+            || latest.view_by_id(state.origin).is_some();
         ended.contains(&state.id) || !has_table
     };
     let (spent, left): (Vec<_>, Vec<_>) = states.iter().cloned().partition(is_spent);
