@@ -3,6 +3,8 @@
 //!
 //! Every holder cuts its own file. They all get the same bytes, so no row crosses the network.
 
+mod sharers;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -113,7 +115,7 @@ impl Shards {
             let Some(own) = listings.iter().find(|listing| listing.table == table.id).cloned() else { continue };
             listings.retain(|listing| listing.holders.iter().all(|holder| own.holders.contains(holder)));
             let tables = listings.iter().filter_map(|listing| pin.snapshot().table_by_id(listing.table));
-            let sharers = Vec::from_iter(tables.filter(|other| other.reads_segments_as(&table)));
+            let (table, sharers) = self.cut_for(pin.snapshot(), (&table, &segment), tables.collect()).await;
             self.0.throttle.pass(segment.bytes, pace).await;
             for sharer in &sharers {
                 done.insert((sharer.id, segment.id));

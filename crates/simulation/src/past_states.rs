@@ -312,6 +312,52 @@ fn an_attached_table_keeps_its_history() {
 }
 
 #[test]
+fn clones_and_states_with_other_columns_share_their_files_through_a_split() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 4);
+        // Its file stores NULLs in a column whose missing value is 7.
+        let setup = "CREATE TABLE t (k int, v smallint, d numeric(9, 2), s varchar(9)) DISTRIBUTED BY (k);
+            ALTER TABLE t ADD nulls int DEFAULT 7;
+            INSERT INTO t SELECT k, -k, k / 100.0, k, NULL FROM generate_series(1, 5000) k";
+        let changes = [
+            "ALTER k TYPE bigint, ALTER v TYPE int",
+            "ADD later int DEFAULT 1",
+            "ADD later text DEFAULT 'two'",
+            "DROP nulls",
+            "ALTER d TYPE numeric(30, 2), ALTER s TYPE text, ALTER nulls TYPE bigint",
+        ];
+        let clones =
+            changes.iter().enumerate().map(|(at, it)| format!("CREATE TABLE c{at} CLONE t;ALTER TABLE c{at} {it}"));
+        let last = "ALTER TABLE t ALTER v TYPE bigint;ALTER TABLE t DROP nulls;ALTER TABLE t ADD other int DEFAULT 3";
+        for text in [setup.into()].into_iter().chain(clones).chain([last.into()]) {
+            text.split(';').for_each(|statement| drop(cluster.execute(1, statement).unwrap()));
+        }
+        let read = |cluster: &mut Cluster| {
+            let states = "SELECT name, valid_from::text FROM shardline.past_states ORDER BY 2";
+            let past = |state: &Vec<Value>| format!("{} FOR SYSTEM_TIME AS OF '{}'", text(&state[0]), text(&state[1]));
+            let mut all = Vec::from_iter(cluster.execute(1, states).unwrap().iter().map(past));
+            all.extend(["t", "c0", "c1", "c2", "c3", "c4"].map(String::from));
+            let rows =
+                |it| format!("SELECT * FROM {it} ORDER BY k; SELECT * FROM {it} WHERE k = 77 AND v < 0 AND d > 0");
+            Vec::from_iter(all.iter().map(|it| cluster.execute(1, &rows(it)).unwrap()))
+        };
+        let shards = |cluster: &mut Cluster| {
+            int(&cluster.execute(1, "SELECT count(DISTINCT shard) FROM shardline.shards").unwrap()[0][0]) as usize
+        };
+        let before = (read(&mut cluster), shards(&mut cluster));
+        for _ in 0..3 {
+            let machine = cluster.add_machine();
+            cluster.start(machine);
+        }
+        cluster.run_for(SETTLED * 2);
+        let files = cluster.machines().into_iter().map(|it| cluster.segment_files(it)).sum::<usize>();
+        assert!(shards(&mut cluster) > before.1 && before.0.len() > 10);
+        assert_eq!(files, 3 * shards(&mut cluster));
+        assert!(read(&mut cluster) == before.0);
+    });
+}
+
+#[test]
 fn clones_share_their_files_through_a_split_until_the_last_is_gone() {
     Runner::new(0..1).expect_no_failure(|seed, root| {
         let mut cluster = Cluster::found(seed, root, 4);

@@ -220,7 +220,21 @@ impl Scanner {
     }
 
     /// How many of the table's first columns it takes to hold every value in these segments. The rest are all NULL.
-    pub async fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> Result<usize> {
+    pub fn used_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> impl Future<Output = Result<usize>> {
+        self.columns_through_last(files, repair, |chunk| chunk.bounds.has_values)
+    }
+
+    /// How many of the table's first columns the widest of these segments stores.
+    pub fn stored_columns(&self, files: Vec<SegmentFile>, repair: Repair) -> impl Future<Output = Result<usize>> {
+        self.columns_through_last(files, repair, |_| true)
+    }
+
+    async fn columns_through_last(
+        &self,
+        files: Vec<SegmentFile>,
+        repair: Repair,
+        counts: fn(&crate::index::Chunk) -> bool,
+    ) -> Result<usize> {
         let (work, mut used) = (
             self.work(&[Listing::new(files)], ScanRequest::new(&[], &Expr::TRUE, &[], Vec::new())?.into(), repair)?,
             0,
@@ -228,7 +242,7 @@ impl Scanner {
         for source in &work.sources {
             for Group { chunks, .. } in &work.open_or_repair(source).await?.1.groups {
                 let own = &chunks[..source.file.own_columns(chunks.len())];
-                used = used.max(own.iter().rposition(|chunk| chunk.bounds.has_values).map_or(0, |last| last + 1));
+                used = used.max(own.iter().rposition(counts).map_or(0, |last| last + 1));
             }
             tokio::task::consume_budget().await;
         }

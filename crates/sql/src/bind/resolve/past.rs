@@ -65,9 +65,14 @@ impl Resolver<'_> {
                 .with_hint("Roll back, or commit first."));
         }
         let is_superseded = |state: &PastState| self.schema.past_notes(state.id).is_some_and(|it| it.is_superseded);
+        let message = match dropped.is_empty() {
+            true => format!("no dropped table \"{name}\" is kept"),
+            false => format!("the table that was last dropped as \"{name}\" is not kept"),
+        };
         dropped.into_iter().find(|state| !is_superseded(state)).ok_or_else(|| {
-            Error::new(SqlState::UNDEFINED_TABLE, format!("the table that was last dropped as \"{name}\" is not kept"))
-                .with_hint("shardline.past_states lists what can still be read. A partition's rows are in its parent's states.")
+            Error::new(SqlState::UNDEFINED_TABLE, message).with_hint(
+                "shardline.past_states lists what can still be read. A partition's rows are in its parent's states.",
+            )
         })
     }
 
