@@ -10,14 +10,19 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, Decimal64Array, DictionaryArray, RecordBatch, RecordBatchOptions, UInt32Array},
     buffer::BooleanBuffer,
     compute,
-    datatypes::{DataType, Decimal64Type, Decimal128Type, Field, Fields, Schema, SchemaRef, UInt32Type},
+    datatypes::{ArrowNativeType, DataType, Decimal64Type, Decimal128Type, Field, Fields, Schema, SchemaRef, UInt32Type},
 };
 use futures::{StreamExt, TryStreamExt};
+use vectors::Clamped;
 
 use crate::{Batches, Physical, Result, scaled, take};
 
 /// Entries are *even* if the longest has at most twice their mean length, and this much more.
 const EVEN_SLACK_BYTES: usize = 16;
+
+/// If a dictionary's mean entry is longer than this, its size is counted from its codes. Rows can be far shorter than the
+/// mean entry, as when nearly all of them are NULL or empty.
+const GUESSED_ENTRY_BYTES: usize = 24;
 
 /// Hashing an entry costs about as much as copying the texts of this many rows.
 const ROWS_WORTH_AN_ENTRY: usize = 4;
@@ -134,7 +139,7 @@ pub fn as_dictionary(array: &dyn Array) -> Option<(&UInt32Array, &ArrayRef)> {
 }
 
 /// Whether no value of a flat array is much longer than their mean. Only such values are made a dictionary's entries,
-/// so that its size can be judged without reading its codes.
+/// so that the size of short ones can be judged without reading the codes.
 pub fn are_even(entries: &dyn Array) -> bool {
     longest_bytes(entries) <= longest_even_bytes(entries)
 }
@@ -166,7 +171,7 @@ pub fn longest_even_bytes(entries: &dyn Array) -> usize {
     2 * varying_bytes(entries) / entries.len().max(1) + EVEN_SLACK_BYTES
 }
 
-/// The bytes of all values whose lengths vary. A dictionary's rows count as much as its mean entry.
+/// The bytes of all values whose lengths vary. If a dictionary's entries are short, each row counts as the mean one.
 pub fn varying_bytes(array: &dyn Array) -> usize {
     let between = |offsets: &[i32]| (offsets[array.len()] - offsets[0]) as usize;
     match array.data_type() {
@@ -176,8 +181,35 @@ pub fn varying_bytes(array: &dyn Array) -> usize {
             let offsets = array.as_binary::<i64>().offsets();
             (offsets[array.len()] - offsets[0]) as usize
         }
-        _ => as_dictionary(array).map_or(0, |(_, entries)| varying_bytes(entries) * array.len() / entries.len().max(1)),
+        _ => as_dictionary(array).map_or(0, |(codes, entries)| match varying_bytes(entries) {
+            bytes if bytes <= GUESSED_ENTRY_BYTES * entries.len() => bytes * codes.len() / entries.len().max(1),
+            _ => coded_bytes(codes, entries),
+        }),
     }
+}
+
+/// Exactly the bytes of the values of varying length that `codes` name.
+pub fn coded_bytes(codes: &UInt32Array, entries: &dyn Array) -> usize {
+    vectors::fold(&coded_lengths(codes, entries), 0, |sum, length| sum + length as usize)
+}
+
+/// The length of each row's value, if lengths vary. That of a NULL code is 0, whichever entry lies under it.
+pub fn coded_lengths(codes: &UInt32Array, entries: &dyn Array) -> Vec<u32> {
+    fn pick<O: ArrowNativeType + std::ops::Sub<Output = O>>(offsets: &[O], codes: &[u32]) -> Vec<u32> {
+        let (starts, ends) = (Clamped::new(&offsets[..offsets.len() - 1]), Clamped::new(&offsets[1..]));
+        vectors::map(codes, move |code| (ends.at(code) - starts.at(code)).as_usize() as u32)
+    }
+    let mut lengths = match entries.data_type() {
+        _ if entries.is_empty() => vec![0; codes.len()],
+        DataType::Utf8 => pick(entries.as_string::<i32>().offsets(), codes.values()),
+        DataType::Binary => pick(entries.as_binary::<i32>().offsets(), codes.values()),
+        DataType::LargeBinary => pick(entries.as_binary::<i64>().offsets(), codes.values()),
+        _ => vec![0; codes.len()],
+    };
+    if let Some(nulls) = codes.nulls().filter(|nulls| nulls.null_count() > 0) {
+        positions(&!nulls.inner()).into_iter().for_each(|row| lengths[row as usize] = 0);
+    }
+    lengths
 }
 
 /// The positions of the set bits, in order.
@@ -312,6 +344,13 @@ mod tests {
         let form =
             |digits| Form::of(&Form::Narrow.example(&Value::to_array(Type::numeric(38, 2), [&Value::Numeric(digits)])));
         assert_eq!([i64::MIN.into(), i128::from(i64::MAX) + 1].map(form), [Form::Narrow, Form::Flat]);
+    }
+
+    #[test]
+    fn rows_that_are_null_or_empty_do_not_count_as_a_dictionarys_long_entries() {
+        let entries = Value::to_array(Type::Text, [&Value::Text("x".repeat(10_000)), &Value::Text(String::new())]);
+        let codes = (0..8000).map(|row| if row % 2 == 0 { Some(u32::from(row > 0)) } else { None });
+        assert_eq!(varying_bytes(&dictionary(codes.collect(), entries)), 10_000);
     }
 
     #[test]

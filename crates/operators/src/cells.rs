@@ -104,15 +104,7 @@ pub fn flat_bytes(array: &ArrayRef) -> usize {
     let Some((codes, entries)) = form::as_dictionary(array) else {
         return form::varying_bytes(array) + array.len() * offset_bytes(array);
     };
-    let text_bytes = match Cells::new(entries) {
-        Cells::Varying { offsets, .. } if entries.len() <= codes.len() => {
-            let lengths: Vec<_> = offsets.lengths().map(|length| length as u32).chain([0]).collect();
-            let lengths = vectors::Clamped::new(&lengths);
-            vectors::fold(codes.values(), 0, move |sum, code| sum + lengths.at(code) as usize)
-        }
-        _ => array.len() * form::longest_even_bytes(entries),
-    };
-    text_bytes + array.len() * offset_bytes(entries)
+    form::coded_bytes(codes, entries) + array.len() * offset_bytes(entries)
 }
 
 /// Whether `each_integer` can read the type.

@@ -10,7 +10,6 @@ use model::{Result, dictionary::unite, form};
 use statistics::Range;
 
 use crate::{
-    coded,
     dictionary::{Dictionary, Strings},
     index::{Bounds, Encoding, Extent, Page},
     packing::{pack_keys, put_varint},
@@ -47,7 +46,7 @@ pub(crate) struct FinishedChunk {
 impl ChunkWriter {
     /// Once `most_pending` arrays wait, they are joined into one.
     pub fn push(&mut self, array: &ArrayRef, most_pending: usize) -> Result<()> {
-        let offsets = match coded::lengths(array) {
+        let offsets = match form::as_dictionary(array).map(|(codes, entries)| form::coded_lengths(codes, entries)) {
             Some(lengths) => Some(OffsetBuffer::from_lengths(lengths.into_iter().map(|length| length as usize))),
             None => strings_of(array).map(|(offsets, _)| offsets),
         };

@@ -26,10 +26,3 @@ pub fn storable(batch: &RecordBatch) -> RecordBatch {
     }
     form::map_columns(batch, |array| if is_storable(array) { array.clone() } else { form::flatten(array) })
 }
-
-/// The length of each row's text, if the array is a dictionary of texts. A NULL may count as any entry.
-pub(crate) fn lengths(array: &dyn Array) -> Option<Vec<u32>> {
-    let (codes, entries) = form::as_dictionary(array)?;
-    let (offsets, _) = crate::page::strings_of(entries)?;
-    Some(vectors::gather(&Vec::from_iter(offsets.lengths().map(|length| length as u32)), codes.values()))
-}

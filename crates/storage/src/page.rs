@@ -65,9 +65,8 @@ pub(crate) fn strings_of(array: &dyn Array) -> Option<(OffsetBuffer<i32>, &[u8])
 
 /// What these rows take in a batch, NULL or not.
 pub(crate) fn decoded_bytes(array: &dyn Array, rows: Range<usize>) -> usize {
-    if model::form::as_dictionary(array).is_some() {
-        let lengths = crate::coded::lengths(&array.slice(rows.start, rows.len())).expect("only texts stay coded");
-        return vectors::fold(&lengths, 0, |sum, length| sum + length as usize) + rows.len() * size_of::<i32>();
+    if let Some((codes, entries)) = model::form::as_dictionary(array) {
+        return model::form::coded_bytes(&codes.slice(rows.start, rows.len()), entries) + rows.len() * size_of::<i32>();
     }
     if let Some(offsets) = array.as_binary_opt::<i64>().map(|long| long.value_offsets()) {
         return (offsets[rows.end] - offsets[rows.start]) as usize + rows.len() * size_of::<i64>();
