@@ -381,3 +381,25 @@ async fn a_transaction_of_too_many_files_is_refused_and_writes_nothing() {
     assert_eq!(client.row("SELECT count(*) FROM t0").await, "0");
     gauge.assert_within(64);
 }
+
+#[tokio::test]
+async fn many_copies_of_long_lines_on_many_threads_stay_within_the_budget() {
+    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 8").await;
+    let (gauge, client) = (Gauge::start(&cluster), cluster.connect(1).await);
+    client.run("CREATE TABLE t (id bigint, body text)").await;
+    let lines = bytes::Bytes::from(format!("1\t{}\n", "x".repeat(4_000_000)).repeat(20));
+    let load = async |_| match cluster.connect(1).await.copy("COPY t FROM STDIN", lines.clone()).await {
+        Ok(rows) => rows,
+        refused => {
+            assert_eq!(refusal(refused).code().code(), "53200");
+            0
+        }
+    };
+    for _ in 0..8 {
+        let rows: u64 = join_all((0..12).map(load)).await.into_iter().sum();
+        assert_eq!(client.row("SELECT count(*) FROM t").await, rows.to_string());
+        client.run("TRUNCATE t").await;
+    }
+    gauge.assert_within(256);
+    eventually("a lone COPY has room", async || load(0).await == 20).await;
+}

@@ -10,7 +10,9 @@ use arrow::{
     array::{Array, ArrayRef, AsArray, Decimal64Array, DictionaryArray, RecordBatch, RecordBatchOptions, UInt32Array},
     buffer::BooleanBuffer,
     compute,
-    datatypes::{ArrowNativeType, DataType, Decimal64Type, Decimal128Type, Field, Fields, Schema, SchemaRef, UInt32Type},
+    datatypes::{
+        ArrowNativeType, DataType, Decimal64Type, Decimal128Type, Field, Fields, Schema, SchemaRef, UInt32Type,
+    },
 };
 use futures::{StreamExt, TryStreamExt};
 use vectors::Clamped;

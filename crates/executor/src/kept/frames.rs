@@ -17,7 +17,10 @@ use model::{
     schema_of,
 };
 
-use super::store::{self, Label, Layer};
+use super::{
+    index::Label,
+    store::{self, Layer},
+};
 use crate::{participant::Participant, pipeline::Pipelines};
 
 /// The buffers of all workers take this part of the account's share. A shuffle's takes half as much, but has fewer groups.
@@ -125,13 +128,14 @@ impl Writer {
         let me = self.participant.me();
         let copies = try_stream! {
             for layer in earlier {
-                for stored in layer.frames(|_| true) {
+                for stored in layer.frames() {
+                    let stored = stored?;
                     let mut left = vec![layer.owner_of(stored.label.shard), stored.label.second];
                     left.retain(|holder| sources.binary_search(holder).is_ok());
                     let label = Label { second: self.second(stored.label.shard, &left), ..stored.label };
                     for holder in self.holders(label) {
                         if holder == me {
-                            self.layer.take_over(label, &stored);
+                            self.layer.take_over(label, &stored)?;
                         } else if left.first() == Some(&me) && !left.contains(&holder) {
                             let frame = &stored.read()?;
                             let copy = Copy { label, frame };

@@ -5,6 +5,7 @@
 //! counts prove that none was lost.
 
 mod frames;
+mod index;
 mod lease;
 mod read;
 mod store;
@@ -74,7 +75,8 @@ impl Sink for Keep {
 
     /// The exchange has ended, so this node has also added the frames that it made itself.
     fn finish(self, mut report: Report) -> Result<Report> {
-        let (rows, bytes) = self.layer.owned_rows_and_bytes();
+        self.layer.finish()?;
+        let store::Totals { rows, bytes, .. } = self.layer.owned();
         report.holds.insert(self.id.counted_as(), HeldPart::counted(rows, bytes));
         Ok(report)
     }

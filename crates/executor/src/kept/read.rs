@@ -13,14 +13,17 @@ use model::{
 use operators::ProbeFilter;
 use parking_lot::Mutex;
 
-use super::store::{self, Label, Stored};
+use super::{
+    index::{Label, Stored},
+    store,
+};
 use crate::{
     participant::Participant,
     pipeline::{Pipelines, with_column},
 };
 
 /// Operators pay by the batch, so frames with fewer rows than this are put together first.
-const LEAST_FRAME_ROWS: usize = 1024;
+const LEAST_FRAME_ROWS: u64 = 1024;
 
 /// The rows of these shards, in a stream for each worker. `read` has the position of each column that is `delivered`.
 pub fn read(
@@ -30,24 +33,26 @@ pub fn read(
     (read, delivered): (&[(usize, Column)], &[Column]),
 ) -> Result<Vec<Batches>> {
     let shards = Vec::from_iter(positions(participant, splits));
-    let mut frames = Vec::new();
-    for layer in store::layers(participant, &kept.layers)? {
-        if shards.iter().any(|&shard| layer.owner_of(shard) != participant.me()) {
-            return Err(Error::internal("a kept shard is read away from its owner"));
-        }
-        let is_read = |label: Label| shards.binary_search(&label.shard).is_ok_and(|at| at == 0 || !label.is_copied);
-        frames.extend(layer.frames(is_read));
+    let layers = store::layers(participant, &kept.layers)?;
+    if layers.iter().any(|layer| shards.iter().any(|&shard| layer.owner_of(shard) != participant.me())) {
+        return Err(Error::internal("a kept shard is read away from its owner"));
     }
+    let owned = || layers.iter().map(|layer| layer.owned());
+    let are_small =
+        owned().map(|it| it.rows).sum::<u64>() < owned().map(|it| it.frames).sum::<u64>() * LEAST_FRAME_ROWS;
+    let is_read = move |label: Label| shards.binary_search(&label.shard).is_ok_and(|at| at == 0 || !label.is_copied);
+    let frames = layers.into_iter().flat_map(|layer| layer.frames());
+    let frames = frames.filter(move |stored| stored.as_ref().map_or(true, |it| is_read(it.label)));
     let position = |column: &Column| read.iter().find(|it| it.1 == *column).map(|it| it.0);
     let picked = delivered.iter().map(position).collect::<Option<Vec<_>>>();
     let picked = picked.ok_or_else(|| Error::internal("a kept result lacks a column"))?;
-    let are_small = frames.iter().map(|it| it.label.rows as usize).sum::<usize>() < frames.len() * LEAST_FRAME_ROWS;
-    let (unread, schema) = (Arc::new(Mutex::new(frames.into_iter())), schema_of(kept.types.iter().copied()));
+    let (unread, schema) = (Arc::new(Mutex::new(frames)), schema_of(kept.types.iter().copied()));
     let workers = participant.node.workers_per_operator;
     let worker = |_| {
         let (unread, schema, picked) = (unread.clone(), schema.clone(), picked.clone());
-        let decode =
-            move |stored: Stored| Ok(exchange::decode_in_any_form(&stored.read()?, &schema)?.project(&picked)?);
+        let decode = move |stored: Result<Stored>| {
+            Ok(exchange::decode_in_any_form(&stored?.read()?, &schema)?.project(&picked)?)
+        };
         let yielding = async |batch: Result<RecordBatch>| {
             memory::yield_if_due().await;
             batch

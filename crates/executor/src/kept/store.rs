@@ -5,11 +5,11 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use arrow::buffer::Buffer;
-use memory::{Account, Extent, Reservation, SpillFile};
+use memory::Account;
 use model::{Assignment, Error, NodeId, QueryId, Result, kept::LayerId};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 
+use super::index::{Index, Label, Stored};
 use crate::{ExecutorState, participant::Participant};
 
 /// A store lives as long as a lease on it does.
@@ -30,29 +30,16 @@ pub struct Layer {
 }
 
 struct Contents {
-    /// For new frames. Those that it has taken over from earlier layers stay in their files.
-    file: Option<Arc<RwLock<SpillFile>>>,
-    frames: Vec<Stored>,
-    memory: Reservation,
+    index: Index,
+    owned: Totals,
 }
 
-/// What both holders of a frame know of it.
-#[derive(Clone, Copy)]
-pub struct Label {
-    /// A position in `Assignment::shards`.
-    pub shard: u32,
-    /// The holder of the second copy.
-    pub second: NodeId,
-    pub rows: u32,
-    /// Whether every shard has this frame.
-    pub is_copied: bool,
-}
-
-#[derive(Clone)]
-pub struct Stored {
-    pub label: Label,
-    file: Arc<RwLock<SpillFile>>,
-    extent: Extent,
+/// Of the frames of this node's own shards.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub frames: u64,
+    pub rows: u64,
+    pub bytes: u64,
 }
 
 pub fn lease(node: &ExecutorState, query: QueryId) -> Arc<Store> {
@@ -86,7 +73,7 @@ impl Store {
     pub fn open(&self, id: LayerId, participant: &Participant) -> Arc<Layer> {
         participant.terms.tenant.iter().for_each(|tenant| self.account.spill_for(tenant));
         let new = || {
-            let contents = Contents { file: None, frames: Vec::new(), memory: self.account.reservation() };
+            let contents = Contents { index: Index::new(&self.account), owned: Totals::default() };
             let (me, assignment) = (participant.me(), participant.assignment.clone());
             Arc::new(Layer { me, assignment, contents: Mutex::new(contents) })
         };
@@ -104,45 +91,41 @@ impl Store {
 
 impl Layer {
     pub fn append(&self, label: Label, frame: &[u8]) -> Result<()> {
-        let contents = &mut *self.contents.lock();
-        let file = match &contents.file {
-            Some(file) => file.clone(),
-            None => contents.file.insert(Arc::new(contents.memory.account().spill_file()?.into())).clone(),
-        };
-        let extent = file.write().append(frame)?;
-        contents.list(Stored { label, file, extent });
-        Ok(())
+        self.add(label, frame.len(), |index| index.append(label, frame))
     }
 
     /// Lists a frame that is on this disk already.
-    pub fn take_over(&self, label: Label, stored: &Stored) {
-        self.contents.lock().list(Stored { label, ..stored.clone() });
+    pub fn take_over(&self, label: Label, stored: &Stored) -> Result<()> {
+        let mut stored = stored.clone();
+        stored.label = label;
+        self.add(label, stored.bytes(), |index| index.list(&stored))
     }
 
-    pub fn frames(&self, is_wanted: impl Fn(Label) -> bool) -> Vec<Stored> {
-        self.contents.lock().frames.iter().filter(|it| is_wanted(it.label)).cloned().collect()
+    fn add(&self, label: Label, bytes: usize, list: impl FnOnce(&mut Index) -> Result<()>) -> Result<()> {
+        let Contents { index, owned } = &mut *self.contents.lock();
+        list(index)?;
+        if self.owner_of(label.shard) == self.me {
+            owned.frames += 1;
+            owned.rows += u64::from(label.rows);
+            owned.bytes += bytes as u64;
+        }
+        Ok(())
+    }
+
+    /// No more frames are expected.
+    pub fn finish(&self) -> Result<()> {
+        self.contents.lock().index.finish()
+    }
+
+    pub fn frames(&self) -> impl Iterator<Item = Result<Stored>> + Send + use<> {
+        self.contents.lock().index.frames()
     }
 
     pub fn owner_of(&self, shard: u32) -> NodeId {
         self.assignment.shards()[shard as usize].1
     }
 
-    pub fn owned_rows_and_bytes(&self) -> (u64, u64) {
-        let contents = self.contents.lock();
-        let owned = contents.frames.iter().filter(|it| self.owner_of(it.label.shard) == self.me);
-        owned.fold((0, 0), |(rows, bytes), it| (rows + u64::from(it.label.rows), bytes + u64::from(it.extent.bytes)))
-    }
-}
-
-impl Contents {
-    fn list(&mut self, stored: Stored) {
-        self.frames.push(stored);
-        self.memory.resize(self.frames.capacity() * size_of::<Stored>());
-    }
-}
-
-impl Stored {
-    pub fn read(&self) -> Result<Buffer> {
-        self.file.read().read(self.extent)
+    pub fn owned(&self) -> Totals {
+        self.contents.lock().owned
     }
 }

@@ -65,6 +65,7 @@ pub async fn receive(
             Request::CopyData(piece) => {
                 lines.push(&piece.data);
                 while let Some(chunk) = load.after_earlier_errors(lines.next_chunk()).await? {
+                    load.deliver_down_to(parsers.saturating_sub(weight_of(&chunk))).await?;
                     load.parse(chunk);
                     load.deliver_down_to(parsers - 1).await?;
                 }
@@ -118,7 +119,13 @@ struct Load<'a> {
     copy: &'a mut CopyIn,
     parser: Arc<Parser>,
     memory: ClientMemory,
-    parsing: VecDeque<JoinHandle<Result<Parsed>>>,
+    /// Each with the weight of its chunk.
+    parsing: VecDeque<(JoinHandle<Result<Parsed>>, usize)>,
+}
+
+/// How many times `CHUNK_BYTES` it takes. A long line is a chunk of its own, and leaves room for fewer others.
+fn weight_of(chunk: &Chunk) -> usize {
+    (chunk.bytes.len() / BATCH_BYTES).max(1)
 }
 
 /// With the chunk and its next line, if one batch did not hold it all.
@@ -131,14 +138,15 @@ impl Load<'_> {
         }
     }
 
-    fn start_parsing(&self, chunk: Chunk, first: usize) -> JoinHandle<Result<Parsed>> {
-        // A chunk of long lines is far larger than what is reserved for it.
-        let (parser, watch) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())));
-        memory::spawn(watch, async move {
+    fn start_parsing(&self, chunk: Chunk, first: usize) -> (JoinHandle<Result<Parsed>>, usize) {
+        // One line may be larger than all that is reserved.
+        let (parser, watch, weight) = (self.parser.clone(), self.memory.watch_with(|_| Ok(())), weight_of(&chunk));
+        let task = memory::spawn(watch, async move {
             let batch = memory::interruptible(|| parser.parse_some(&chunk, first))??;
             let next = first + batch.num_rows().max(1);
             Ok((batch, (next < chunk.lines.len()).then_some((chunk, next))))
-        })
+        });
+        (task, weight)
     }
 
     /// So the error does not depend on how many chunks are parsed at once.
@@ -149,9 +157,9 @@ impl Load<'_> {
         cut
     }
 
-    async fn deliver_down_to(&mut self, parsing: usize) -> Result<()> {
-        while self.parsing.len() > parsing
-            && let Some(oldest) = self.parsing.pop_front()
+    async fn deliver_down_to(&mut self, weight: usize) -> Result<()> {
+        while self.parsing.iter().map(|it| it.1).sum::<usize>() > weight
+            && let Some((oldest, _)) = self.parsing.pop_front()
         {
             let (batch, rest) = oldest.await.map_err(Error::internal)??;
             if let Some((chunk, next)) = rest {
