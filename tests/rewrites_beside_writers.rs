@@ -137,3 +137,20 @@ async fn a_rewrite_does_not_let_its_transaction_discard_rows_that_it_has_not_see
         assert_eq!(other.row("SELECT count(*) FROM t WHERE note = 'new'").await, "3");
     }
 }
+
+#[tokio::test]
+async fn a_rewrite_that_takes_later_rows_looks_them_up_in_the_other_table_as_it_is_by_then() {
+    let cluster = Cluster::start(2).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    client
+        .run(
+            "CREATE TABLE t AS SELECT id, 'row ' || id AS who, id AS c FROM generate_series(1, 2) id;
+            CREATE TABLE states AS SELECT id AS code, 'state ' || id AS name FROM generate_series(1, 2) id;
+            CREATE FUNCTION name_of(x int) RETURNS text STABLE RETURN (SELECT name FROM states WHERE code = x)",
+        )
+        .await;
+    client.run("BEGIN; SELECT 1 FROM shardline.tables").await;
+    other.run("INSERT INTO states VALUES (3, 'state 3'); INSERT INTO t VALUES (3, 'late', 3)").await;
+    client.run("ALTER TABLE t ALTER c TYPE text USING name_of(c); COMMIT").await;
+    assert_eq!(client.rows("SELECT c FROM t ORDER BY id").await, ["state 1", "state 2", "state 3"]);
+}

@@ -3,7 +3,7 @@
 //! The rows of the snapshot are copied with their ids. Then the changes since are applied in rounds, each shorter than
 //! the one before, and the writers wait only for the last. A small table is simply copied while they wait.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::HashMap, sync::Arc, time::Duration};
 
 use catalog::Change;
 use model::{
@@ -48,14 +48,17 @@ impl Copy<'_> {
     pub async fn run(self, run: &mut Run, transaction: &mut Transaction) -> Result<Copied> {
         let (snapshot, id) = (run.view.snapshot.clone(), self.old.id);
         let (began, unchanged) = (snapshot.version(), self.unchanged_columns());
-        // A later version has none of what the transaction has done to the table. And if it has read the table, it might
+        // A later version has none of what the transaction has done to a table. And if it has read the table, it might
         // go on to discard later rows in the belief that it has seen all.
+        let can_be_read_later = |table: &Arc<Table>| {
+            run.view.pin.snapshot().table_by_id(table.id).as_ref() == Some(table)
+                && !snapshot.has_changed_segments(table.id)
+                && !transaction.has_written_to(table.id)
+                && !model::temporary::is_temporary(&table.schema)
+        };
         let may_follow = snapshot.cluster_version() >= ClusterVersion::V6
-            && run.view.pin.snapshot().table_by_id(id).as_ref() == Some(self.old)
-            && !snapshot.has_changed_segments(id)
-            && !transaction.has_written_to(id)
-            && !transaction.has_read(id)
-            && !model::temporary::is_temporary(&self.old.schema);
+            && self.tables().iter().all(can_be_read_later)
+            && !transaction.has_read(id);
         let is_small = snapshot.rows(id) <= SMALL_ROWS && snapshot.bytes(id) <= SMALL_BYTES;
         let with_ids = if is_small { None } else { self.with_ids() };
         let (written, read) = if !may_follow || !is_small && with_ids.is_none() {
@@ -98,7 +101,7 @@ impl Copy<'_> {
         let (mut steps, mut query) = (self.steps.clone(), self.query.clone());
         if read > run.view.snapshot.version() {
             let all = Changes { after: read, through: read, rows: ChangedRows::Earlier, most_rows: None };
-            steps.iter_mut().map(|step| &mut step.query).chain([&mut query]).for_each(|it| self.redirect(it, all));
+            steps.iter_mut().map(|step| &mut step.query).chain([&mut query]).for_each(|it| redirect(it, all));
         }
         Ok(writes::write(run, transaction, self.new, steps, query).await?.0)
     }
@@ -115,7 +118,7 @@ impl Copy<'_> {
             if let Some(through) = self.written_since(run, read).await? {
                 for rows in [ChangedRows::Deleted, ChangedRows::Added] {
                     let mut query = with_ids.clone();
-                    self.redirect(&mut query, Changes { after: read, through, rows, most_rows: None });
+                    redirect(&mut query, Changes { after: read, through, rows, most_rows: None });
                     if rows == ChangedRows::Deleted {
                         let is_added = query.names.column("is added", Type::Boolean);
                         query.root = Logical::Map { input: Box::new(query.root), exprs: vec![(is_added, Expr::FALSE)] };
@@ -139,22 +142,29 @@ impl Copy<'_> {
         Box::pin(node.unless_unfit(crate::keys::ask_others_to_wait(node, intent, hold))).await
     }
 
-    /// The latest version, if rows have been added or deleted since `read`. None also if the table has been altered,
-    /// truncated or dropped, which the commit will report.
+    /// The latest version, if rows have been added or deleted since `read`. None also if a table that the copy reads has been
+    /// altered, truncated or dropped. The commit then fails if the copy lacks any row.
     async fn written_since(&self, run: &Run, read: Version) -> Result<Option<Version>> {
         let node = &run.scope.node;
         let pin = Box::pin(node.unless_unfit(node.catalog.pin())).await?;
-        let (latest, size) = (pin.snapshot(), pin.snapshot().size(self.old.id));
-        let can_follow = latest.table_by_id(self.old.id).as_ref() == Some(self.old) && size.truncated <= read;
-        Ok((can_follow && size.written > read).then(|| latest.version()))
+        let latest = pin.snapshot();
+        let is_as_read = |table: &Arc<Table>| {
+            latest.table_by_id(table.id).as_ref() == Some(table) && latest.size(table.id).truncated <= read
+        };
+        Ok((self.tables().iter().all(is_as_read) && latest.size(self.old.id).written > read).then(|| latest.version()))
     }
 
-    fn redirect(&self, query: &mut Query, changes: Changes) {
-        writes::each_leaf(query, &|leaf| {
-            if let Logical::Scan { source: source @ Source::Table(_), .. } = leaf {
-                *source = Source::Changes(self.old.clone(), changes);
-            }
-        });
+    /// `old`, and those in which a function looks values up.
+    fn tables(&self) -> Vec<Arc<Table>> {
+        let tables = RefCell::new(vec![self.old.clone()]);
+        for query in self.steps.iter().map(|step| &step.query).chain([&self.query]) {
+            writes::each_leaf(&mut query.clone(), &|leaf| {
+                if let Logical::Scan { source: Source::Table(table), .. } = leaf {
+                    tables.borrow_mut().push(table.clone());
+                }
+            });
+        }
+        tables.into_inner()
     }
 
     /// The query with each row's id after its columns. None unless it gives a row the same key every time, since a
@@ -201,6 +211,17 @@ impl Copy<'_> {
         };
         (0..self.new.columns.len()).filter(is_unchanged).collect()
     }
+}
+
+/// Has each scan read these changes of its own table.
+fn redirect(query: &mut Query, changes: Changes) {
+    writes::each_leaf(query, &|leaf| {
+        if let Logical::Scan { source, .. } = leaf
+            && let Source::Table(table) = source
+        {
+            *source = Source::Changes(table.clone(), changes);
+        }
+    });
 }
 
 /// What the `Map`s at the top of the plan compute.
