@@ -530,3 +530,22 @@ def test_a_folder_of_an_export_does_not_load_until_it_is_whole(cluster, s3):
     assert len(complaints) == 1 and "has not finished" in complaints[0]
     shardline(cluster, *load, **aws)
     assert rows(cluster, "SELECT count(*) FROM folded") == [(30000,)]
+
+
+def test_the_last_snapshot_of_a_backup_is_known_or_the_restore_fails(start_cluster, s3):
+    cluster, (client, aws), address = start_cluster(), s3, "s3://lake/nights"
+    rows(cluster, "CREATE TABLE days (day int)")
+    for day in range(3):
+        rows(cluster, f"INSERT INTO days VALUES ({day})")
+        shardline(cluster, "backup", address, "--incremental", **aws)
+    rows(cluster, "DROP TABLE days")
+    for number in 1, 2:
+        client.delete_object(Bucket="lake", Key=f"nights/increment-{number:04}.txt")
+    with gateway(aws, lambda request, send: (403, b"") if "list-type" in request.path else send()) as unlisted:
+        refusal = shardline(cluster, "restore", address, fails=True, **unlisted)
+        times = refusal.split("'")[1:6:2]
+        assert "may not be listed" in refusal and len(times) == 3
+        shardline(cluster, "restore", address, "--check", "--at", times[2], **unlisted)
+    shardline(cluster, "restore", address, **aws)
+    assert rows(cluster, "SELECT max(day) FROM days") == [(2,)]
+    shardline(cluster, "backup", address, "--incremental", **aws)

@@ -108,10 +108,12 @@ impl<'a> Edit<'a> {
         {
             return self.grant_on_columns_sequences(granting);
         }
-        if granting.privileges != Some(Privileges::NONE) {
-            let kind = self.object.kind();
+        // A statement on tables may name sequences too. As in PostgreSQL, those get the privileges that they can have.
+        let kind = self.object.kind();
+        let named = granting.privileges.map(|it| if kind == Kind::Sequence { it & kind.privileges() } else { it });
+        if named != Some(Privileges::NONE) {
             let mut list = self.list(self.acl.owner, self.acl.items(kind).into());
-            let (grantor, privileges) = self.grantor(granting, &list, granting.privileges, kind.privileges())?;
+            let (grantor, privileges) = self.grantor(granting, &list, named, kind.privileges())?;
             self.change_list(&mut list, granting, grantor, privileges)?;
             self.acl.grants = Some(list.items);
         }

@@ -55,6 +55,8 @@ pub struct Transaction {
     /// If it is staged, all else here is of its latest piece: see `Change::Stage`.
     stage: Option<Intent>,
     changes: Vec<Change>,
+    /// How many of the first of them were handed on by earlier pieces, and wait for the stage's end.
+    waiting_changes: usize,
     /// The memory of each of `changes`, but for those of the statement that is running.
     held: Vec<Held>,
     /// Rows for tables as they are after `changes`.
@@ -453,7 +455,8 @@ impl Transaction {
     /// Between the statements of a staged transaction, hands what it holds to the catalog if that is much. The next
     /// statement then takes a new snapshot. After an error the transaction must be undone.
     pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
-        let of_piece = || self.changes.iter().filter(|change| !matches!(change, Change::User(_)));
+        let is_of_piece = |it: &&Change| !matches!(it, Change::User(_) | Change::CommentOnSchema { .. });
+        let of_piece = || self.changes.iter().skip(self.waiting_changes).filter(is_of_piece);
         let is_full = |_: &mut Intent| {
             of_piece().count() + self.writes.len() >= PIECE_CHANGES
                 || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
@@ -464,7 +467,8 @@ impl Transaction {
         let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };
         let (read_only, started_micros) = (self.read_only, self.started_micros);
         let changes = self.with_unstaged_changes(Change::Stage(stage.id()));
-        let next = Self { read_only, started_micros, changes, temporary: self.temporary.clone(), ..Self::default() };
+        let (waiting_changes, temporary) = (changes.len(), self.temporary.clone());
+        let next = Self { read_only, started_micros, changes, waiting_changes, temporary, ..Self::default() };
         Box::pin(std::mem::replace(self, next).commit_changes(scope)).await?;
         self.stage = Some(stage);
         Ok(())
@@ -476,7 +480,8 @@ impl Transaction {
         let published = self.pinned().cloned();
         let waits = |change: &mut Change| match change {
             Change::SetAcl { schema: Some(name), .. } => {
-                published.as_ref().is_some_and(|it| interrupt::caught(|| it.has_schema(name)) != Ok(false))
+                // Without a snapshot, it has only what has been waiting since an earlier piece.
+                published.as_ref().is_none_or(|it| interrupt::caught(|| it.has_schema(name)) != Ok(false))
             }
             other => matches!(other, Change::CommentOnSchema { .. } | Change::User(_) | Change::SetAcl { .. }),
         };

@@ -82,16 +82,17 @@ impl Backup {
             root.check_unused().await?;
         }
         let (connection, mut outputs, mut made) = (self.address.connect().await?, Vec::new(), Vec::new());
+        let mut own_folder = None;
         let saved = async {
             warn_of_subscriptions(&connection).await;
             let increment = match increments.as_ref().zip(last.as_ref()) {
                 Some((increments, last)) => Some(Increment { folder: increments.begin(&mut made).await?, last }),
                 None => None,
             };
+            own_folder = increment.as_ref().map(|it| root.join(&it.folder)).transpose()?;
             let save = self.save(&connection, &root, increment.as_ref(), (&mut outputs, &mut made));
             let mut manifest = interruptible(save).await?;
-            let folder = increment.map_or(Ok(root.clone()), |it| root.join(&it.folder))?;
-            manifest.write(&folder, &mut made).await.map(|()| manifest)
+            manifest.write(own_folder.as_ref().unwrap_or(&root), &mut made).await.map(|()| manifest)
         };
         match saved.await {
             Ok(manifest) => {
@@ -104,13 +105,19 @@ impl Backup {
                 };
                 let new = last.as_ref().map(|_| format!(", of which {} are new", HumanBytes(manifest.own_bytes())));
                 let (summary, new) = (manifest.summary(), new.unwrap_or_default());
-                crate::report(std::io::stdout(), format_args!("Saved {summary} in {root}{new}\n{users}"))
+                crate::report(std::io::stdout(), format_args!("Saved {summary} in {root}{new}\n{users}"));
+                // The views above what was to be left out go with it.
+                if !self.without.names_any() {
+                    check_left_out(&connection, &manifest).await?;
+                }
             }
             Err(error) => {
                 new_file::delete_all(&made).await;
                 for output in outputs {
                     output.remove().await;
                 }
+                // It would pass for the last snapshot.
+                own_folder.iter().for_each(new_file::delete_if_empty);
                 return Err(error.context("no backup was made"));
             }
         }
@@ -144,9 +151,10 @@ impl Backup {
         for saved in &mut manifest.tables {
             let table = saved.full_name();
             progress.set_message(format!("saving {table}"));
+            let unsaved = || format!("cannot save {table}");
             let rows = match left_out.get(&table) {
                 Some(condition) => Rows::of_table_unless(connection, &table, condition).await?,
-                None => Rows::of_relation(connection, &table, &objects, self.file_bytes).await?,
+                None => Rows::of_relation(connection, &table, &objects, self.file_bytes).await.with_context(unsaved)?,
             };
             // One that has never been refreshed cannot be read.
             if rows.expected == Some(0) && materialized.contains(&table) {
@@ -176,7 +184,6 @@ impl Backup {
                 progress.inc(count);
                 continue;
             }
-            let unsaved = || format!("cannot save {table}");
             if let Some(mut known) = known {
                 output
                     .write_some(connection, &rows, &progress, |it| known.new_among(it))
@@ -196,6 +203,19 @@ impl Backup {
         }
         Ok(manifest)
     }
+}
+
+/// A backup that lacks a view which works on the cluster is not whole.
+async fn check_left_out(connection: &Connection, manifest: &Manifest) -> Result<()> {
+    for view in definitions::broken_views(manifest) {
+        connection.run("ROLLBACK").await?;
+        let works = connection.client.prepare(&format!("SELECT FROM {view}")).await.is_ok();
+        ensure!(
+            !works,
+            "the backup has everything but the views that it warned of, although {view} works on the cluster"
+        );
+    }
+    Ok(())
 }
 
 /// Each statement is asked for by itself, since together they may be larger than a node's memory.

@@ -37,6 +37,10 @@ pub struct Without {
 }
 
 impl Without {
+    pub fn names_any(&self) -> bool {
+        !self.names.is_empty()
+    }
+
     pub fn apply(&self, manifest: &mut Manifest) -> Result<LeftOutRows> {
         let all_partitions = partitions::all_in(manifest);
         for written in &self.names {
@@ -56,16 +60,20 @@ impl Without {
         if self.without_views {
             leave_out_unfilled(&mut manifest.tables, &manifest.views);
             manifest.views.retain(|statement| sql::partition_of(statement).is_some());
+            forget_rights_of_others(manifest);
         }
-        manifest.rights.iter_mut().filter(|_| self.without_views).for_each(|rights| {
-            let tables = manifest.tables.iter().map(|it| sql::quote_full_name(&it.full_name()));
-            let partitions = manifest.views.iter().filter_map(|statement| made_by(statement)).map(String::from);
-            let tables = BTreeSet::from_iter(tables.chain(partitions));
-            rights.objects.retain(|it| it.relation.is_empty() || tables.contains(&it.relation))
-        });
         manifest.rights.take_if(|_| self.without_rights);
         partitions::left_out_rows(&all_partitions, manifest)
     }
+}
+
+/// Keeps the rights of schemas, of the database, and of what the manifest still makes.
+pub fn forget_rights_of_others(manifest: &mut Manifest) {
+    let kept = BTreeSet::from_iter(manifest.statements().filter_map(|it| anything_made_by(it)).map(String::from));
+    manifest
+        .rights
+        .iter_mut()
+        .for_each(|all| all.objects.retain(|it| it.relation.is_empty() || kept.contains(&it.relation)));
 }
 
 /// Without its view, a materialized one becomes a table with its rows. One that was never filled would pass for empty.
@@ -81,6 +89,10 @@ pub fn leave_out_unfilled(tables: &mut Vec<SavedTable>, views: &[String]) {
 }
 
 pub fn name_in(written: &str) -> Result<FullName> {
+    // A function is stored under its name and a pair of brackets.
+    if let Some(function) = written.strip_suffix("()") {
+        return name_in(function).map(|it| FullName::new(&it.schema, &format!("{}()", it.name)));
+    }
     match &sql::names_in_list(&dots_as_commas(written)).map_err(explained)?[..] {
         [name] => Ok(FullName::public(name)),
         [schema, name] => Ok(FullName::new(schema, name)),
@@ -104,7 +116,7 @@ pub fn anything_made_by(statement: &str) -> Option<&str> {
     made_by(statement).or_else(|| name_after(&["CREATE TYPE ", "CREATE SEQUENCE "], statement))
 }
 
-fn name_after<'a>(starts: &[&str], statement: &'a str) -> Option<&'a str> {
+pub fn name_after<'a>(starts: &[&str], statement: &'a str) -> Option<&'a str> {
     let rest = starts.iter().find_map(|start| statement.strip_prefix(start))?;
     let mut is_quoted = false;
     let ends_name = |letter| {
@@ -124,6 +136,11 @@ pub fn cannot_restore(statement: &str) -> String {
 /// Binds every statement as a node would, and gives the tables in their order.
 pub fn check(manifest: &Manifest) -> Result<Vec<Arc<Table>>> {
     bind_all(manifest, |statement, error| Err(error.context(cannot_restore(statement))))
+}
+
+/// The names of those that `set_broken_views_aside` has found, in their quotes.
+pub fn broken_views(manifest: &Manifest) -> impl Iterator<Item = &str> {
+    manifest.broken_views.iter().filter(|it| it.starts_with("CREATE VIEW ")).filter_map(|it| made_by(it))
 }
 
 /// As `check`, but a view that has stopped working must not keep the tables from being saved.
@@ -262,7 +279,7 @@ impl Schema for Made {
     }
 
     fn system_table(&self, name: &FullName) -> Option<SystemTable> {
-        self.needs_a_node.update(|needs| needs || name.schema == "shardline");
+        self.needs_a_node.update(|needs| needs || name.schema == "shardline" || name.name == sql::ACTIVITY_VIEW);
         None
     }
 }

@@ -14,32 +14,52 @@ use crate::{explained, manifest::Manifest};
 const PREFIX: &str = "increment-";
 const MARKER_SUFFIX: &str = ".txt";
 
+/// So many numbers in a row may be unused before the search without a listing ends.
+const PROBED_GAP: u32 = 8;
+
 pub struct Increments {
     root: Location,
     /// The number of the last that was begun. The first snapshot has zero.
     last: u32,
+    /// Why a later one might have been missed.
+    doubt: Option<String>,
 }
 
 impl Increments {
     pub async fn list(root: &Location) -> Result<Self> {
-        let number = |name: &str| name.strip_prefix(PREFIX)?.trim_end_matches(MARKER_SUFFIX).parse::<u32>().ok();
         let last = root.file_names().try_fold(0, async |last, name| Ok(number(&name).unwrap_or(0).max(last))).await;
-        let last = match last {
-            // Whoever may only read a bucket can still find the markers, which are numbered without gaps.
-            Err(error) if files::is_forbidden(&error) => Self::probe(root).await,
-            last => last.with_context(|| format!("cannot list {root}"))?,
-        };
-        Ok(Self { root: root.clone(), last })
+        match last {
+            Err(error) if files::is_forbidden(&error) => {
+                let doubt = format!("{root} may not be listed, so its last snapshot is not known");
+                Ok(Self { root: root.clone(), last: Self::probe(root).await, doubt: Some(doubt) })
+            }
+            last => {
+                Ok(Self { root: root.clone(), last: last.with_context(|| format!("cannot list {root}"))?, doubt: None })
+            }
+        }
     }
 
+    /// Whoever may only read a bucket can still find snapshots to choose from. A failed backup leaves a gap.
     async fn probe(root: &Location) -> u32 {
-        let mut last = 0;
-        while let Ok(location) = root.join(&marker(last + 1))
-            && let Ok(Some(_)) = location.file().await
-        {
-            last += 1;
+        let (mut last, mut number) = (0, 0);
+        while number < last + PROBED_GAP {
+            number += 1;
+            if let Ok(folder) = root.join(&folder(number))
+                && Manifest::is_in(&folder).await.unwrap_or(false)
+            {
+                last = number;
+            }
         }
         last
+    }
+
+    fn check_known(&self) -> Result<()> {
+        self.doubt.as_ref().map_or(Ok(()), |doubt| bail!("{doubt}"))
+    }
+
+    /// The root of the backup that has a snapshot in this folder.
+    pub fn root_of(snapshot: &Location, name: &str) -> Location {
+        snapshot.parent().filter(|_| number(name).is_some()).unwrap_or(snapshot.clone())
     }
 
     fn place_of(&self, number: u32) -> Result<Location> {
@@ -48,6 +68,7 @@ impl Increments {
 
     /// The last snapshot that was finished. None if the folder has no backup.
     pub async fn last_finished(&self) -> Result<Option<Manifest>> {
+        self.check_known()?;
         for number in (0..=self.last).rev() {
             if Manifest::is_in(&self.place_of(number)?).await? {
                 return Manifest::read(&self.place_of(number)?).await.map(Some);
@@ -68,9 +89,9 @@ impl Increments {
     /// The snapshot that was taken at exactly this time, or else the last. No other ever stands in for it.
     pub async fn chosen(&self, time: Option<&str>) -> Result<Manifest> {
         let Some(time) = time else {
-            let last = Manifest::read(&self.place_of(self.last)?).await;
+            let last = Manifest::read(&self.place_of(self.last)?).await.and_then(|it| self.check_known().map(|()| it));
             return match last {
-                Err(error) if self.last > 0 => {
+                Err(error) if self.last > 0 || self.doubt.is_some() => {
                     Err(error.context(format!("say --at for one of: {}", self.times().await)))
                 }
                 last => last,
@@ -100,6 +121,11 @@ impl Increments {
 
 fn folder(number: u32) -> String {
     format!("{PREFIX}{number:04}")
+}
+
+/// That of a folder or of its marker.
+fn number(name: &str) -> Option<u32> {
+    name.strip_prefix(PREFIX)?.trim_end_matches(MARKER_SUFFIX).parse().ok()
 }
 
 fn marker(number: u32) -> String {

@@ -9,7 +9,7 @@ use model::{FullName, format::Format};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{byte_bar, output::SavedFile, rights::SavedRights, saved_rows::Earlier};
+use crate::{byte_bar, increments::Increments, output::SavedFile, rights::SavedRights, saved_rows::Earlier};
 
 const MANIFEST: &str = "manifest.json";
 
@@ -117,6 +117,14 @@ impl Manifest {
         self.schemas.iter().chain(&self.types_and_sequences).chain(self.tables.iter().map(|table| &table.statement))
     }
 
+    /// Whether it has the table of an earlier snapshot, or of this one, with the same rows. One that has been dropped since
+    /// has no later rows.
+    fn has_same_rows_as(&self, earlier: &SavedTable) -> bool {
+        let checksums = |table: &SavedTable| Vec::from_iter(table.all_files().map(|file| file.checksum));
+        let own = self.tables.iter().find(|it| it.full_name() == earlier.full_name());
+        own.is_none_or(|own| own.rows == earlier.rows && checksums(own) == checksums(earlier))
+    }
+
     pub fn bytes(&self) -> u64 {
         self.tables.iter().flat_map(SavedTable::all_files).map(|file| file.bytes).sum()
     }
@@ -163,7 +171,7 @@ pub async fn check_if_saved(files: &[(File, files::Format)]) -> Result<()> {
             folders.entry(key).or_insert((root, folder, BTreeMap::new())).2.insert(name_of(way), file);
         }
     }
-    let mut manifests = BTreeMap::new();
+    let (mut manifests, mut last_snapshots) = (BTreeMap::new(), BTreeMap::new());
     for (root, folder, files) in folders.into_values() {
         let manifest = match manifests.entry(root.address()) {
             Entry::Occupied(known) => known.into_mut(),
@@ -174,6 +182,15 @@ pub async fn check_if_saved(files: &[(File, files::Format)]) -> Result<()> {
         let Some(table) = manifest.iter().flat_map(|it| &it.tables).find(is_here) else { continue };
         let only = "Use restore --only";
         ensure!(table.earlier.is_none(), "{folder} has only the rows that were new in an incremental backup. {only}");
+        let backup = Increments::root_of(&root, &name_of(&root));
+        let last = match last_snapshots.entry(backup.address()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => unknown.insert(Increments::list(&backup).await?.last_finished().await?),
+        };
+        if let Some(last) = last.as_ref().filter(|last| !last.has_same_rows_as(table)) {
+            let (then, now) = (manifest.as_ref().map_or("", |it| &it.taken_at), &last.taken_at);
+            bail!("{folder} has the rows of {then}, and the backup's last snapshot, of {now}, has others. {only}");
+        }
         let progress = byte_bar("checking".into(), files.values().map(|file| file.bytes).sum());
         for (name, file) in &files {
             let saved = table.files.iter().find(|saved| saved.name == *name);

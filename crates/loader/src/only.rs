@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use model::FullName;
+use model::{FullName, PUBLIC};
 
 use crate::{
-    definitions::{anything_made_by, leave_out_unfilled, name_in},
+    definitions::{anything_made_by, forget_rights_of_others, leave_out_unfilled, name_after, name_in},
     manifest::Manifest,
+    rights::SavedRights,
 };
 
 /// Keeps these tables with their partitions and grants, and the schemas, types and sequences that they name.
@@ -20,29 +21,47 @@ pub fn keep(manifest: &mut Manifest, names: &[String]) -> Result<()> {
     }
     manifest.views.retain(|view| sql::partition_of(view).is_some_and(|(parent, _)| names.contains(&parent)));
     manifest.broken_views.clear();
-    let tables = &manifest.tables;
-    let is_named = |name: FullName| tables.iter().any(|table| has_word(&table.statement, &name.name));
+    let relations = BTreeSet::from_iter(names.iter().map(sql::quote_full_name));
+    // Policies are among the rights.
+    let rights = manifest.rights.iter().flat_map(|it| &it.objects).filter(|it| relations.contains(&it.relation));
+    let texts = Vec::from_iter(manifest.tables.iter().map(|it| &it.statement).chain(rights.map(|it| &it.statements)));
+    let is_named = |name: FullName| texts.iter().any(|text| has_word(text, &name.name));
     manifest.types_and_sequences.retain(|statement| made_name(statement).is_some_and(is_named));
-    let schemas = BTreeSet::from_iter(manifest.statements().filter_map(|it| Some(sql::quote(&made_name(it)?.schema))));
-    // A schema that exists keeps its comment, its owner and its grants.
-    manifest.schemas = schemas.iter().map(|name| format!("CREATE SCHEMA IF NOT EXISTS {name}")).collect();
+    let schemas = BTreeSet::from_iter(manifest.statements().filter_map(|it| Some(made_name(it)?.schema)));
+    keep_schemas(manifest, |name| name.is_some_and(|it| schemas.contains(it)));
+    // No role is made: one that the cluster lacks may have been dropped on purpose.
+    manifest.rights.iter_mut().for_each(SavedRights::forget_roles);
     forget_rights_of_others(manifest);
     Ok(())
 }
 
-/// A type or a sequence that the cluster still has is used as it is.
+/// A schema, a type or a sequence that the cluster still has is used as it is.
 pub fn leave_out_present(manifest: &mut Manifest, present: &[(String, FullName)]) {
-    let is_present = |name: FullName| present.iter().any(|(kind, it)| kind != "schema" && *it == name);
-    manifest.types_and_sequences.retain(|statement| !made_name(statement).is_some_and(is_present));
+    let is_present = |name: &FullName| present.iter().any(|(kind, it)| kind != "schema" && it == name);
+    let is_left_out = |statement: &mut String| made_name(statement).is_some_and(|it| is_present(&it));
+    for statement in Vec::from_iter(manifest.types_and_sequences.extract_if(.., is_left_out)) {
+        let adoption = format!("ALTER SEQUENCE {} OWNED BY ", anything_made_by(&statement).unwrap_or_default());
+        for table in manifest.tables.iter_mut().filter(|table| table.statement.contains(&adoption)) {
+            let parts = sql::statements_in(&table.statement).filter(|part| !part.trim_start().starts_with(&adoption));
+            table.statement = Vec::from_iter(parts.map(|it| it.trim_end_matches(['\n', ';']))).join(";\n");
+        }
+    }
+    keep_schemas(manifest, |name| {
+        name.is_some_and(|it| it != PUBLIC && present.iter().all(|other| other.1.schema != it))
+    });
     forget_rights_of_others(manifest);
 }
 
-/// No role is made: one that the cluster lacks may have been dropped on purpose.
-fn forget_rights_of_others(manifest: &mut Manifest) {
-    let kept = BTreeSet::from_iter(manifest.statements().filter_map(|it| anything_made_by(it)).map(String::from));
+/// Leaves out the statements and the rights of the other schemas. None stands for the database.
+pub fn keep_schemas(manifest: &mut Manifest, is_kept: impl Fn(Option<&str>) -> bool) {
+    let schema_after =
+        |start: &str, text: &str| Some(name_in(name_after(&[start], text)?.trim_end_matches([';', '\n'])).ok()?.name);
+    let name_of = |statement: &str| schema_after("CREATE SCHEMA IF NOT EXISTS ", statement.split(";\nCOMMENT").next()?);
+    manifest.schemas.retain(|statement| name_of(statement).is_none_or(|it| is_kept(Some(&it))));
     if let Some(rights) = &mut manifest.rights {
-        rights.forget_roles();
-        rights.objects.retain(|it| kept.contains(&it.relation));
+        rights
+            .objects
+            .retain(|it| !it.relation.is_empty() || is_kept(schema_after("ALTER SCHEMA ", &it.statements).as_deref()));
     }
 }
 

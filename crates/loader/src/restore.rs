@@ -82,9 +82,13 @@ impl Restore {
             return Ok(());
         }
         let connection = self.address.connect().await?;
+        let present = Objects::list(&connection).await?.names;
         if !self.only.is_empty() {
-            only::leave_out_present(&mut manifest, &Objects::list(&connection).await?.names);
+            only::leave_out_present(&mut manifest, &present);
         }
+        // Other people's objects depend on the owner and the grants of their schema.
+        let is_in_use = |schema: &str| present.iter().any(|(kind, it)| kind != "schema" && it.schema == schema);
+        only::keep_schemas(&mut manifest, |schema| !schema.is_some_and(is_in_use));
         let first = manifest.tables.first().and_then(|table| Some(table.all_files().next()?.name));
         let on_nodes = match first.filter(|_| !self.through_client) {
             Some(path) if let Ok(Some(file)) = root.join(&path)?.file().await => {
@@ -126,6 +130,8 @@ impl Restore {
             for TableColumn { ty, .. } in columns.iter_mut().filter(|it| it.enum_origin().is_some()) {
                 *ty = Type::Text.array().filter(|_| ty.is_array()).unwrap_or(Type::Text);
             }
+            // Rows that are gone may be from before a NOT NULL. The others had it enforced when they were saved.
+            columns.iter_mut().for_each(|column| column.not_null &= skipped.is_empty());
             let rows = Sender { skipped, ..sender(table.full_name(), columns, &progress) }.count(files).await;
             rows.and_then(|rows| check_count(saved, rows)).with_context(|| cannot_restore(&saved.statement))?;
         }

@@ -44,3 +44,6 @@ pub use statement::{
     Write,
 };
 pub use statement::{Apart, Call, DerivedCommand, NewDerived, Rounds};
+
+/// The one view of `pg_catalog` whose columns and rows only a node knows.
+pub const ACTIVITY_VIEW: &str = "pg_stat_activity";

@@ -44,7 +44,12 @@ pub fn role_additions(role: &Role, roles: &Roles) -> String {
 /// `name` is SQL already.
 pub fn relation_rights(name: &str, properties: &Properties, columns: &[TableColumn], roles: &Roles) -> String {
     let altered = if properties.signature.is_some() { "FUNCTION" } else { "TABLE" };
-    let (acl, kind) = (&properties.acl(), if properties.is_sequence { "SEQUENCE" } else { altered });
+    let (mut acl, kind) = (Acl::clone(&properties.acl()), if properties.is_sequence { "SEQUENCE" } else { altered });
+    // Earlier releases stored a table's privileges for a sequence too.
+    for item in acl.grants.iter_mut().flatten().filter(|_| properties.is_sequence) {
+        item.privileges = item.privileges & model::acl::Kind::Sequence.privileges().with_options();
+    }
+    let acl = &acl;
     let owner = format!("ALTER {altered} {name} OWNER TO {}", role_text(roles, acl.owner));
     let object = format!("{kind} {name}");
     let of_column = |(&at, items): (&usize, &Vec<AclItem>)| {

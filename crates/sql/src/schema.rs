@@ -165,6 +165,11 @@ pub trait Schema {
         false
     }
 
+    /// Whether the restore that is under way has made this table or view.
+    fn is_restored(&self, _name: &FullName) -> bool {
+        self.is_being_restored()
+    }
+
     /// The rows of `shardline.objects(first, count)`, which only a node has.
     fn objects(&self, _first: usize, _count: usize) -> Option<SystemTable> {
         None

@@ -287,6 +287,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.is_staged()
     }
 
+    fn is_restored(&self, name: &FullName) -> bool {
+        self.facts.view.snapshot.has_staged_relation(name)
+    }
+
     fn has_schema(&self, name: &str) -> bool {
         self.facts.view.snapshot.has_schema(name)
     }

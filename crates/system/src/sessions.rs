@@ -16,7 +16,7 @@ use sql::{MAX_NAME_BYTES, Signal};
 
 use crate::{Viewer, entry::WITHHELD, history::shortened, listing::Listed};
 
-pub const VIEW: &str = "pg_stat_activity";
+pub const VIEW: &str = sql::ACTIVITY_VIEW;
 
 /// PostgreSQL's columns. Those that mean nothing here are NULL.
 pub const COLUMNS: [(&str, Type); 22] = [

@@ -147,6 +147,12 @@ impl Snapshot {
         self.is_staged() && (mark.is_some() || self.overlay.has(&ObjectKey::Schema(name.into())))
     }
 
+    /// As `has_staged_schema`, for a table or a view.
+    pub fn has_staged_relation(&self, name: &FullName) -> bool {
+        let mark = self.read(|objects| objects.get(&ObjectKey::staged_relation(name)));
+        self.is_staged() && (mark.is_some() || self.overlay.has(&ObjectKey::TableName(name.clone())))
+    }
+
     fn is_hidden(&self, mark: &ObjectKey) -> bool {
         self.read(|objects| objects.is_hidden(mark, self.stage))
     }

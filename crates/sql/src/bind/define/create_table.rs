@@ -205,6 +205,10 @@ pub fn check_columns(table: &Table) -> Result<()> {
         return Err(
             Error::unsupported(format!("a stored column of type {}", column.ty)).with_hint("Cast it to text or oid.")
         );
+    } else if table.visible().any(|(_, column)| column.ty == model::Type::VECTOR) {
+        return Err(
+            Error::unsupported("a stored column of type int2vector").with_hint("Cast it to smallint[] or text.")
+        );
     } else if table.columns.len() > MAX_COLUMNS {
         return fail(SqlState::TOO_MANY_COLUMNS, format!("tables can have at most {MAX_COLUMNS} columns"));
     }

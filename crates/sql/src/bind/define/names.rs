@@ -14,18 +14,23 @@ impl DefinitionBinder<'_, '_> {
         let own = table.mentions();
         let is_taken = |name: &str| {
             let name = FullName::new(&table.schema, name);
-            // A restore takes the names as they are.
-            !self.schema.is_being_restored() && self.is_taken_beside(&table.name, &name)
+            self.is_taken_beside(&table.name, &name)
                 || self.released_sequences.contains(&name)
                 || own.contains(&Mention::Part(name))
         };
         let columns = columns.iter().map(|&at| &table.columns[at].name).join("_");
+        // A table that was renamed to make way for its restored self keeps the names of its keys and sequences.
+        let given = given.filter(|name| !(self.schema.is_being_restored() && is_taken(name)));
         let name = given.unwrap_or_else(|| free_name(&table.name, &columns, label, is_taken));
         if is_taken(&name) { name_taken(&name) } else { Ok(name) }
     }
 
+    /// Early releases let objects share a name, so those of one backup may.
     fn is_taken_beside(&self, table: &str, name: &FullName) -> bool {
-        self.resolver().find(name).is_some() || self.resolver().tables_with_part(name).any(|other| other.name != table)
+        let is_rival =
+            |other: std::sync::Arc<Table>| other.name != table && !self.schema.is_restored(&other.full_name());
+        self.resolver().find(name).is_some() && !self.schema.is_restored(name)
+            || self.resolver().tables_with_part(name).any(is_rival)
     }
 
     /// For a table or a sequence that has been renamed or moved. Its parts move with it.
@@ -41,7 +46,10 @@ impl DefinitionBinder<'_, '_> {
 
     /// Keeps what the statement creates from the names of parts. The catalog keeps it from those of tables and views.
     pub fn check_new_names(&self, statement: &mut Statement) -> Result<()> {
-        let is_taken = |name: &FullName| !self.schema.is_being_restored() && self.resolver().names_a_part(name);
+        let is_taken = |name: &FullName| {
+            let mut tables = self.resolver().tables_with_part(name);
+            tables.any(|it| it.relation_parts().contains(&name.name) && !self.schema.is_restored(&it.full_name()))
+        };
         match statement {
             Statement::Explain { statement, .. } => self.check_new_names(statement),
             Statement::Steps { steps, .. } => steps.iter_mut().try_for_each(|step| self.check_new_names(step)),
