@@ -191,15 +191,15 @@ def test_rivals_all_commit_once(cluster: Cluster, store: Store, catalog: RestCat
 
     def append(number: int) -> Any:
         return run(
-            cluster, f"COPY (SELECT * FROM numbers WHERE id % 4 = {number}) TO '{path}' (FORMAT iceberg)", number
+            cluster, f"COPY (SELECT * FROM numbers WHERE id % 8 = {number}) TO '{path}' (FORMAT iceberg)", number % 4
         )
 
-    with declared(cluster, store, in_turn), gateway(store.variables, in_turn) as way, ThreadPoolExecutor(4) as pool:
+    with declared(cluster, store, in_turn), gateway(store.variables, in_turn) as way, ThreadPoolExecutor(8) as pool:
         rows(cluster, f"ALTER LOCATION bucket ({keys_of(way['AWS_ENDPOINT_URL'])})")
-        assert list(pool.map(append, range(4))) == [250] * 4
+        assert list(pool.map(append, range(8))) == [125] * 8
         assert run(cluster, f"SELECT count(*), count(DISTINCT id) FROM read_iceberg('{path}')") == [(1000, 1000)]
     table = catalog.load_table("s.rivals") if home == "catalog" else StaticTable.from_metadata(path, catalog.properties)
-    assert ids(table) == list(range(1000)) and len(table.snapshots()) == 4
+    assert ids(table) == list(range(1000)) and len(table.snapshots()) == 8
 
 
 def test_a_catalog_is_a_schema_for_those_who_may_read_it(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:
@@ -273,6 +273,68 @@ def test_a_statement_reads_one_snapshot_however_often_it_names_the_table(
             "(SELECT count(*) FROM sales.busy), (SELECT count(*) FROM read_iceberg('catalog://sales/busy') t (id int))"
         )
         assert run(cluster, f"SELECT {counts}") == [(1, 1)] and len(table.snapshots()) == 2
+
+
+def test_a_statement_reads_one_snapshot_whatever_its_options(cluster: Cluster, store: Store, catalog: RestCatalog) -> None:
+    table = catalog.create_table("s.named", numbered(0, 0).schema)
+
+    def after_a_commit(_: Any, send: Callable[[], Any]) -> Any:
+        table.append(numbered(0, 1))
+        return send()
+
+    with declared(cluster, store, after_a_commit):
+        options = [", as_of => '2999-01-01'", "", ", ref => 'main'", ", time_zone => 'Asia/Tokyo'"]
+        counts = ", ".join(f"(SELECT count(*) FROM read_iceberg('catalog://sales/named'{it}))" for it in options)
+        assert run(cluster, f"SELECT {counts}") == [(1, 1, 1, 1)]
+
+
+def test_a_pipeline_that_fails_appends_nothing(cluster: Cluster) -> None:
+    path = f"{cluster.lake}/piped"
+    append = f"COPY (SELECT 1 AS id) TO '{path}' (FORMAT iceberg)"
+    with psycopg.connect(cluster.dsn, autocommit=True) as connection:
+        with connection.pipeline():
+            connection.execute(append)
+        for later in append, "SELECT 1 / 0", "BEGIN":
+            with pytest.raises(psycopg.errors.ActiveSqlTransaction), connection.pipeline():
+                connection.execute(append)
+                connection.execute(later)
+    assert run(cluster, f"SELECT count(*) FROM read_iceberg('{path}')") == [(1,)]
+
+
+def test_no_table_is_made_among_the_subfolders_of_another_dataset(cluster: Cluster, store: Store) -> None:
+    rows(cluster, f"DROP LOCATION IF EXISTS bucket; CREATE LOCATION bucket URL 's3://lake' ({keys_of(store.url)})")
+    store.client.put_object(Bucket="lake", Key="hive/day=1/a.parquet", Body=b"rows")
+    assert run(cluster, "COPY numbers TO 's3://lake/hive' (FORMAT iceberg)").startswith("58P02")
+
+
+@pytest.mark.parametrize("expires", [False, True])
+def test_an_append_whose_name_was_cleaned_up_meanwhile_is_not_lost(cluster: Cluster, store: Store, expires: bool) -> None:
+    name, overtaken = f"cleaned_{expires}", []
+
+    def append(id: int, node: int = 0) -> Any:
+        return run(cluster, f"COPY (SELECT {id} AS id) TO 's3://lake/{name}' (FORMAT iceberg)", node)
+
+    def metadata(number: int) -> dict[str, str]:
+        return {"Bucket": "lake", "Key": f"{name}/metadata/v{number}.metadata.json"}
+
+    def overtake(request: Any, send: Callable[[], Any]) -> Any:
+        if request.command == "PUT" and request.path.endswith("/v2.metadata.json") and not overtaken:
+            overtaken.append(True)
+            assert [append(id, 1) for id in (2, 3, 4)] == [1] * 3
+            for number in 1, 2, 3:
+                store.client.delete_object(**metadata(number))
+            newest = json.load(store.client.get_object(**metadata(4))["Body"])
+            newest["snapshots"] = newest["snapshots"][-1 if expires else 0 :]
+            store.client.put_object(**metadata(4), Body=json.dumps(newest))
+        return send()
+
+    with gateway(store.variables, overtake) as way:
+        keys = keys_of(way["AWS_ENDPOINT_URL"])
+        rows(cluster, f"DROP LOCATION IF EXISTS bucket; CREATE LOCATION bucket URL 's3://lake' ({keys})")
+        assert append(1) == 1
+        outcome = str(append(5))[:5]
+        found = run(cluster, f"SELECT sum(id)::int FROM read_iceberg('s3://lake/{name}')")
+    assert (outcome, found) == (("40003", [(10,)]) if expires else ("1", [(15,)]))
 
 
 @pytest.mark.parametrize("fault", ["answer lost", "repeated", "request lost", "silent after", "refused", "changed"])

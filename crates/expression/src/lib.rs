@@ -51,7 +51,10 @@ pub use display::display;
 pub use environment::{Environment, KnownEnums, LastValues, LiteralClock};
 pub use facts::{TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, time_grain};
 pub use fold::{fold, fold_around_marks};
-pub use formats::{ColumnBuilder, ColumnWriter, admit, catalog::named_oid, exponent_bytes, parse_binary, parse_text};
+pub use formats::{
+    ColumnBuilder, ColumnWriter, Convention, admit, catalog::named_oid, convention_of, exponent_bytes, iso_offset,
+    parse_binary, parse_text,
+};
 pub use infinity::{allow_infinite_times, own_bound, with_foreign_infinities};
 pub use json::write::JsonWriter;
 pub use limit::{

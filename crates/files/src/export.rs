@@ -81,9 +81,15 @@ impl Destination {
         location: Arc<DeclaredLocation>,
         path: String,
         options: FileOptions,
-        columns: Vec<TableColumn>,
+        given: Vec<TableColumn>,
         (version, is_alone): (ClusterVersion, bool),
     ) -> model::Result<Self> {
+        let typed = |it: &TableColumn| TableColumn {
+            ty: if it.ty == Type::Unknown { Type::Text } else { it.ty },
+            not_null: false,
+            ..it.clone()
+        };
+        let columns = Vec::from_iter(given.iter().map(typed));
         let open = move || {
             ensure!(!Layout::is_in(&options), Error::new(SqlState::SYNTAX_ERROR, "an option is not recognized"));
             if let Some(format) = table::format_of(&path, &options) {
@@ -93,6 +99,7 @@ impl Destination {
                 ensure!(is_alone, Error::new(SqlState::ACTIVE_TRANSACTION, message));
                 let append = Append::open(location.clone(), &path, &options, &columns)?;
                 let (path, options, wanted) = append.for_nodes()?;
+                table::layout::check_types(&given, &wanted)?;
                 conversions(columns.iter().map(|it| it.ty), &wanted, false)?;
                 let export = Export {
                     location: location.name.clone(),

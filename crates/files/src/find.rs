@@ -48,7 +48,7 @@ static SEARCHES: Semaphore = Semaphore::const_new(16);
 /// `earlier` is what the statement has found so far. `pool_bytes` is the node's memory for work. `warn` is None if the client cannot be warned.
 pub async fn find(
     location: Arc<DeclaredLocation>,
-    request: FileRequest,
+    mut request: FileRequest,
     earlier: &[(FileRequest, Arc<FoundFiles>)],
     version: ClusterVersion,
     pool_bytes: usize,
@@ -58,17 +58,13 @@ pub async fn find(
     if is_table {
         table::check_version(version)?;
     }
-    let is_same = |other: &FileRequest| {
-        let [ours, theirs] = [&request, other].map(|it| it.paths.iter().map(|path| path.trim_end_matches('/')));
-        let [own, given] = [&request, other].map(|it| it.options.iter().filter(|option| option.0 != "coerce"));
-        ours.eq(theirs) && own.eq(given)
-    };
-    let fixed = earlier.iter().find(|it| is_same(&it.0)).and_then(|it| Some(it.1.table?.0));
+    ReadOptions::respell(&mut request.options);
+    let heads = Vec::from_iter(earlier.iter().filter_map(|it| it.1.table.as_ref()?.0.clone()));
     let turn = SEARCHES.acquire().await.map_err(Error::internal)?;
     let search = blocking_on(own_runtime()?, move || {
         let _turn = turn;
         match is_table {
-            true => table::find(&location, request, fixed, pool_bytes),
+            true => table::find(&location, request, &heads, pool_bytes),
             false => search(&location, request, pool_bytes / LISTED_FILE_BYTES, warn),
         }
     });

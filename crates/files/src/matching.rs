@@ -31,7 +31,9 @@ pub fn by_name(file: &File, names: &[String], shape: &Shape, conversion: Convers
     let folded: Vec<_> = columns.iter().map(|column| column.name.to_lowercase()).collect();
     for (position, name) in names.iter().enumerate() {
         let (same, lower) = (columns.iter().position(|column| column.name == *name), name.to_lowercase());
-        match (same.or_else(|| folded.iter().position(|other| *other == lower)), &shape.others) {
+        // A CSV's header has lost the blanks around its names.
+        let padded = || folded.iter().position(|other| other.trim_ascii() == lower);
+        match (same.or_else(|| folded.iter().position(|other| *other == lower)).or_else(padded), &shape.others) {
             (Some(at), OtherColumns::Ignored) if same.is_none() && names.contains(&columns[at].name) => {}
             (Some(at), _) => {
                 ensure!(matches!(origins[at], Origin::Absent), "{place} has the column \"{name}\" twice");

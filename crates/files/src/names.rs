@@ -4,15 +4,19 @@ use std::collections::{HashMap, HashSet};
 
 use sql::MAX_NAME_BYTES;
 
+/// As SQL would have it, if it is too long.
+pub fn cut(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_BYTES)]
+}
+
 /// Cuts names that are too long, as PostgreSQL does, and numbers those that repeat: `amount`, `amount_2`.
 pub fn distinct(written: &[String]) -> Vec<String> {
-    let cut = |name: &str, bytes| name[..name.floor_char_boundary(bytes)].to_owned();
-    let names: Vec<_> = written.iter().map(|name| cut(name, MAX_NAME_BYTES)).collect();
+    let names: Vec<_> = written.iter().map(|name| cut(name).to_owned()).collect();
     let (mut taken, mut counts): (HashSet<_>, _) = (names.iter().cloned().collect(), HashMap::new());
     let numbered = |name: String| loop {
         let count = *counts.entry(name.clone()).and_modify(|count| *count += 1).or_insert(1);
         let suffix = format!("_{count}");
-        let numbered = cut(&name, MAX_NAME_BYTES - suffix.len()) + &suffix;
+        let numbered = name[..name.floor_char_boundary(MAX_NAME_BYTES - suffix.len())].to_owned() + &suffix;
         if count == 1 {
             return name;
         } else if taken.insert(numbered.clone()) {

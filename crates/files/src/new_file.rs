@@ -359,6 +359,18 @@ pub async fn delete_all(made: &[Location]) -> bool {
     are_gone
 }
 
+/// Deletes a folder that has nothing but empty folders. S3 has no such thing.
+pub fn delete_if_empty(folder: &Location) {
+    fn delete_tree(folder: &std::path::Path) {
+        let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.filter(|it| it.file_type().is_ok_and(|ty| ty.is_dir())).for_each(|it| delete_tree(&it.path()));
+        std::fs::remove_dir(folder).ok();
+    }
+    if let Place::Local(path) = &folder.place {
+        block_in_place(|| delete_tree(path));
+    }
+}
+
 fn unwritten(location: &Location) -> String {
     format!("cannot write {location}")
 }

@@ -124,9 +124,13 @@ type Guesses = Vec<(String, Guess, Option<String>)>;
 fn infer_json(file: &File, inference: Inference) -> Result<Guesses> {
     let (blocks, mut columns) = (json_lines::open(file, &inference.options.reading, inference.progress)?, Vec::new());
     for block in blocks.take(inference.most_blocks) {
-        for (name, guess) in json_lines::survey(&block?)? {
+        let block = block?;
+        for (name, guess) in json_lines::survey(&block)? {
             let known = column(&mut columns, name.to_lowercase(), guess);
             *known = known.and(guess);
+        }
+        if columns.is_empty() {
+            json_lines::check(&block, file)?;
         }
     }
     Ok(columns.into_iter().map(|(name, guess)| (name, guess, None)).collect())

@@ -12,6 +12,7 @@ use crate::{
     Format,
     csv::{self, Dialect, Reading},
     exact::Conversion,
+    spelling,
 };
 
 #[rustfmt::skip]
@@ -41,9 +42,9 @@ pub struct ReadOptions {
     /// Pass over names that start with _ or . without a word
     #[arg(long)]
     pub skip_hidden: bool,
-    /// The time zone of timestamps that name none [default: UTC]
-    #[arg(long, value_name = "ZONE")]
-    pub time_zone: Option<String>,
+    /// The time zone of timestamps that name none: a name, or an offset such as +02:00, east of Greenwich [default: UTC]
+    #[arg(long, value_name = "ZONE", value_parser = spelling::time_zone, allow_hyphen_values = true)]
+    pub time_zone: Option<TimeZone>,
     // Loads values that their columns cannot keep; it also spares the checks (journal 1060). Off because a type that
     // --create chose from earlier files would change them without a word. Turn it on when the types are as you want them.
     /// Fit values to their columns as an INSERT does, by rounding them or dropping a time of day, an offset or leading zeros
@@ -67,14 +68,16 @@ impl ReadOptions {
                 "skip_hidden" => options.skip_hidden = switch(value)?,
                 "units" => reading.units = Some(choice(value)?),
                 "totals" => reading.totals = Some(choice(value)?),
-                "time_zone" => options.time_zone = Some(TimeZone::parse(value).map(|_| value.into())?),
+                "time_zone" => options.time_zone = Some(spelling::time_zone(value)?),
                 "coerce" => options.coerce = switch(value)?,
                 "encoding" => reading.encoding = Some(csv::encoding(value)?),
                 "skip" => reading.skip = Some(value.parse()?),
                 "quoting" => reading.quoting = Some(choice(value)?),
                 "empty_rows" => reading.empty_rows = Some(choice(value)?),
                 "date_order" => reading.date_order = Some(choice(value)?),
-                "decimal_comma" => reading.decimal_comma = switch(value)?,
+                "decimal_comma" => {
+                    (reading.decimal_comma, reading.decimal_point) = switch(value).map(|is_on| (is_on, !is_on))?
+                }
                 LISTING => {}
                 _ => return reading.dialect.set(name, value),
             }
@@ -93,16 +96,28 @@ impl ReadOptions {
             ("skip_hidden", on(*skip_hidden)),
             ("units", reading.units.and_then(name_of)),
             ("totals", reading.totals.and_then(name_of)),
-            ("time_zone", time_zone.clone()),
+            ("time_zone", time_zone.map(|it| it.to_string())),
             ("coerce", on(*coerce)),
             ("encoding", reading.encoding.map(|it| it.name().into())),
             ("skip", reading.skip.map(|it| it.to_string())),
             ("quoting", reading.quoting.and_then(name_of)),
             ("empty_rows", reading.empty_rows.and_then(name_of)),
             ("date_order", reading.date_order.and_then(name_of)),
-            ("decimal_comma", on(reading.decimal_comma)),
+            (
+                "decimal_comma",
+                (reading.decimal_comma || reading.decimal_point).then(|| reading.decimal_comma.to_string()),
+            ),
         ];
         given(own.into_iter().chain(reading.dialect.for_sql()))
+    }
+
+    /// Spells the time zone as SQL does, so that a node of an older release reads the same one.
+    pub(crate) fn respell(options: &mut FileOptions) {
+        if let Some(name) = options.get_mut("time_zone")
+            && let Ok(zone) = spelling::time_zone(name)
+        {
+            *name = zone.to_string();
+        }
     }
 
     pub(crate) fn with_window(&self, has_window: bool) -> Self {
@@ -112,7 +127,7 @@ impl ReadOptions {
     }
 
     pub(crate) fn conversion(&self) -> Result<Conversion> {
-        let time_zone = self.time_zone.as_deref().map(TimeZone::parse).transpose()?.unwrap_or_default();
+        let time_zone = self.time_zone.unwrap_or_default();
         let Reading { date_order, decimal_comma, .. } = self.reading;
         Ok(Conversion { time_zone, coerces: self.coerce, types_are_guessed: false, date_order, decimal_comma })
     }

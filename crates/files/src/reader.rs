@@ -389,6 +389,7 @@ fn open_csv(source: &Arc<Source>, wanted: &[usize], progress: ProgressBar) -> Re
     let (columns, totals) = (source.targets(&origins, wanted)?, Totals::new(file, &reading, layout.quotes_are_rare));
     let converter = CsvConverter {
         file_name: file.location.to_string(),
+        points: crate::csv::points::Points::of(file, &reading),
         reading,
         names: layout.names,
         columns,

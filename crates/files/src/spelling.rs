@@ -1,5 +1,7 @@
 //! Dates and numbers whose meaning depends on where they were written.
 
+use expression::TimeZone;
+
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 pub enum DateOrder {
     /// Day, month, year
@@ -74,6 +76,10 @@ impl<'a> Date<'a> {
         }
     }
 
+    pub fn is_dotted(&self) -> bool {
+        self.mark == b'.'
+    }
+
     /// The only order in which it can be a date. With a year of two digits, that could come first too.
     pub fn shown_order(&self) -> Option<DateOrder> {
         (!self.has_short_year() && (self.number(0) > 12) != (self.number(1) > 12)).then(|| self.possible_order())
@@ -106,6 +112,40 @@ impl<'a> Date<'a> {
     }
 }
 
+/// Whether it begins like `2024-01-31` and names no zone, so that it can be read in only one way.
+#[inline]
+pub fn is_iso_time(text: &[u8]) -> bool {
+    match text {
+        [_, _, _, b'0'..=b'9', b'-', _, _, b'-', _, _, rest @ ..] => {
+            text[2].is_ascii_digit() && rest.iter().all(|byte| !byte.is_ascii_alphabetic() || b"TZ".contains(byte))
+        }
+        _ => false,
+    }
+}
+
+/// Python prints `UTC+02:00` and Java `GMT+02:00` for two hours east of Greenwich. SQL would read them as POSIX does,
+/// westward, so their letters are blanked out. A name such as `Etc/GMT+2` stays.
+pub fn spell_offset_as_iso(text: &mut [u8]) {
+    let is_offset = |&at: &usize| {
+        let is_word = at == 0 || !text[at - 1].is_ascii_alphabetic() && text[at - 1] != b'/';
+        is_word
+            && [b"utc", b"gmt"].iter().any(|it| text[at..at + 3].eq_ignore_ascii_case(*it))
+            && b"+-".contains(&text[at + 3])
+    };
+    if let Some(at) = (0..text.len().saturating_sub(3)).find(is_offset) {
+        text[at..at + 3].fill(b' ');
+    }
+}
+
+/// The value of the option `time_zone`. An offset counts eastward, as it does in a file's values.
+pub fn time_zone(name: &str) -> model::Result<TimeZone> {
+    let mut respelled = name.as_bytes().to_vec();
+    spell_offset_as_iso(&mut respelled);
+    let respelled = String::from_utf8_lossy(respelled.trim_ascii());
+    let sign = if respelled.starts_with(|first: char| first.is_ascii_digit()) { "+" } else { "" };
+    expression::iso_offset(&format!("{sign}{respelled}")).map_or_else(|| TimeZone::parse(&respelled), Ok)
+}
+
 fn is_gap(byte: &u8) -> bool {
     b" \t\n,".contains(byte)
 }
@@ -121,6 +161,16 @@ fn is_beside_date(word: &[u8]) -> bool {
 
 fn is_number(text: &[u8]) -> bool {
     text.iter().all(u8::is_ascii_digit)
+}
+
+/// Whether it is a number such as `1.500`, whose point may stand before decimals or between thousands.
+#[inline]
+pub fn has_unclear_point(value: &[u8]) -> bool {
+    let value = value.trim_ascii();
+    matches!(
+        value.strip_prefix(b"-").unwrap_or(value),
+        [b'1'..=b'9', whole @ .., b'.', b'0'..=b'9', b'0'..=b'9', b'0'..=b'9'] if whole.len() <= 2 && is_number(whole)
+    )
 }
 
 /// `1.234,5` as `1234.5`. None if a point stands anywhere but between thousands.

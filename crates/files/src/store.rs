@@ -152,7 +152,7 @@ impl Location {
         self.with_links().map_or_else(|| self.shown.clone().into(), |path| local::resolved(path).into())
     }
 
-    /// Of what is in the folder, in any order. S3 adds what is below it.
+    /// Of the files and folders in the folder, in any order. S3 repeats a folder's name for each file below it.
     pub fn file_names(&self) -> BoxStream<'static, Result<String>> {
         match &self.place {
             Place::Local(path) => match fence::metadata(self.root(), path).and_then(|_| fs::read_dir(path)) {
@@ -163,7 +163,11 @@ impl Location {
                 Err(error) => stream::iter([Err(error.into())]).boxed(),
             },
             Place::S3(store, path) => {
-                store.list(Some(path)).map(|meta| Ok(meta?.location.filename().unwrap_or_default().into())).boxed()
+                let depth = path.parts().count();
+                let name = move |key: &object_store::path::Path| {
+                    key.parts().nth(depth).map(|it| it.as_ref().into()).unwrap_or_default()
+                };
+                store.list(Some(path)).map(move |meta| Ok(name(&meta?.location))).boxed()
             }
         }
     }

@@ -6,12 +6,12 @@
 use std::sync::OnceLock;
 
 use arrow::array::{ArrayRef, AsArray};
-use expression::{ColumnBuilder, array::ArrayReader};
+use expression::{ColumnBuilder, Convention, array::ArrayReader};
 use model::{Error, Result, SqlState, TableColumn, Type};
 
 use crate::{
     exact::{self, Conversion},
-    spelling::{Date, DateOrder, with_decimal_point},
+    spelling::{Date, DateOrder, is_iso_time, spell_offset_as_iso, with_decimal_point},
 };
 
 /// Reads a file again, as far as the first date of one column that shows the order of day and month.
@@ -49,6 +49,10 @@ impl Target {
         Builder { target: self, scalar: ty.scalar(), values, respelled: Vec::new(), admitted_bytes: 0 }
     }
 
+    pub fn is_of_numbers(&self) -> bool {
+        is_number(self.column.ty)
+    }
+
     /// `texts` is a flat array of them.
     pub fn read_all(&self, texts: &ArrayRef, numbers: Numbers) -> Result<ArrayRef> {
         let mut builder = self.builder();
@@ -64,15 +68,8 @@ impl Target {
     fn respell<'a>(&self, text: &'a [u8], ty: Type, numbers: Numbers, out: &'a mut Vec<u8>) -> Result<&'a [u8]> {
         use Type::*;
         match ty.unrounded() {
-            Date | Timestamp | TimestampTz if let Some(date) = self::Date::needing_order(text) => {
-                Ok(date.respell(self.order_of(&date)?, out))
-            }
-            Date | Timestamp | TimestampTz if self.conversion.date_order.is_some() && is_six_digits(text) => {
-                Err(unclear("a date of six digits is ambiguous. If it begins with its year, leave out --date-order"))
-            }
-            SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double
-                if self.conversion.decimal_comma && numbers != Numbers::Standard =>
-            {
+            Date | Timestamp | TimestampTz if !is_iso_time(text) => self.respell_time(text, out),
+            _ if is_number(ty) && self.conversion.decimal_comma && numbers != Numbers::Standard => {
                 match (with_decimal_point(text.trim_ascii(), out), numbers) {
                     (None, Numbers::Local) => {
                         Err(unclear("not a number: with --decimal-comma, a point can only stand between thousands"))
@@ -84,6 +81,27 @@ impl Target {
                 }
             }
             _ => Ok(text),
+        }
+    }
+
+    fn respell_time<'a>(&self, text: &[u8], out: &'a mut Vec<u8>) -> Result<&'a [u8]> {
+        match Date::needing_order(text) {
+            Some(date) => drop(date.respell(self.order_of(&date)?, out)),
+            None => text.clone_into(out),
+        }
+        spell_offset_as_iso(out);
+        let Conversion { coerces, date_order, .. } = self.conversion;
+        match expression::convention_of(out) {
+            Some(Convention::SixDigits) if !coerces || date_order.is_some() => Err(unclear(
+                "a date of six digits is ambiguous. If it is year, month and day, say --coerce and no --date-order",
+            )),
+            Some(Convention::ShortYear) if date_order.is_none() => Err(unclear(
+                "the year has only two digits. Say --date-order dmy or --date-order mdy if it comes last and is from 1970 to 2069",
+            )),
+            Some(Convention::WestwardOffset) if !coerces => Err(unclear(
+                "an offset after a zone's name may count eastward or westward. If it counts westward, say --coerce",
+            )),
+            _ => Ok(out),
         }
     }
 
@@ -102,9 +120,10 @@ impl Target {
     }
 }
 
-/// Whether it begins with that many, which SQL reads as year, month and day.
-fn is_six_digits(text: &[u8]) -> bool {
-    text.trim_ascii_start().iter().take_while(|byte| byte.is_ascii_digit()).count() == 6
+#[inline]
+fn is_number(ty: Type) -> bool {
+    use Type::*;
+    matches!(ty, SmallInt | Integer | BigInt | Numeric(_) | LongNumeric | Real | Double)
 }
 
 fn unclear(message: &str) -> Error {

@@ -131,7 +131,10 @@ impl FileWriter {
     pub async fn begin(mut file: NewFile, encoding: &Encoding) -> Result<Self> {
         if let Encoding::Csv { options, columns, has_header: true } = encoding {
             let mut header = Vec::new();
-            formats::Encoder::new(options, columns)?.names(columns, &mut header);
+            let mut encoder = formats::Encoder::new(options, columns)?;
+            // A load would take any of these for the delimiter.
+            encoder.also_quoted = Some(|name| name.iter().any(|byte| crate::csv::DELIMITERS.contains(byte)));
+            encoder.names(columns, &mut header);
             file.write(header).await?;
         }
         let parquet = if let Encoding::Parquet(layout) = encoding { Some(ParquetWriter::new(layout)?) } else { None };

@@ -21,6 +21,9 @@ const EXTENSION_KEY: &str = "ARROW:extension:name";
 /// A field has this key if Arrow has no word for its SQL type.
 pub const TYPE_KEY: &str = "shardline.type";
 
+const BYTES_KEY: &str = "shardline.bytes";
+const TEXT: &str = "text";
+
 /// The most that a value of fixed width takes, and more than the offset of any other.
 pub const FIXED_BYTES: usize = 16;
 
@@ -46,6 +49,13 @@ pub fn field(name: String, ty: Type) -> Field {
         Type::Array(element) => lists::field(name, element.ty()),
         _ => Field::new(name, ty.arrow(), true),
     }
+}
+
+/// The field of bytes, marked so that `sql_type` takes them for a uuid or a text.
+pub fn meaning(mut field: Field, ty: Type) -> Field {
+    let (key, value) = if ty == Type::Uuid { (EXTENSION_KEY, UUID) } else { (BYTES_KEY, TEXT) };
+    field.metadata_mut().insert(key.into(), value.into());
+    field
 }
 
 pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
@@ -134,6 +144,7 @@ pub fn sql_type(field: &Field) -> Result<Type> {
         }
         Utf8 | LargeUtf8 | Utf8View => Type::Text,
         FixedSizeBinary(16) if field.extension_type_name() == Some(UUID) => Type::Uuid,
+        Binary | BinaryView if field.metadata().get(BYTES_KEY).is_some_and(|it| it == TEXT) => Type::Text,
         Binary | LargeBinary | BinaryView | FixedSizeBinary(1..) => Type::Bytea,
         Date32 | Date64 => Type::Date,
         Time32(TimeUnit::Second | TimeUnit::Millisecond) | Time64(TimeUnit::Microsecond | TimeUnit::Nanosecond) => {

@@ -10,7 +10,7 @@ pub mod vector;
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 pub use listing::Snapshot;
-use model::{Error, SqlState, Type, Value, lake::LakeVersion};
+use model::{Error, SqlState, Type, Value};
 
 /// One location. Paths are whole, as a log has them, and any that leads outside is refused. All of this blocks.
 pub trait Store {
@@ -47,8 +47,6 @@ pub enum Moment {
     Named(String),
     /// In microseconds since 1970.
     Time(i64),
-    /// What the same statement has found before.
-    Fixed(LakeVersion),
 }
 
 /// The most that parsed JSON takes for an object, which has a node of a B-tree, and for each member or item.
@@ -79,6 +77,12 @@ fn text_in<'a>(object: &'a serde_json::Value, key: &str) -> Result<&'a str> {
 
 fn number_in(object: &serde_json::Value, key: &str) -> Result<i64> {
     object[key].as_i64().with_context(|| format!("\"{key}\" is missing, or is no integer"))
+}
+
+/// None only if there is none. Anything else that is no integer is an error.
+fn optional_number(json: &serde_json::Value, what: &str) -> Result<Option<i64>> {
+    let number = || json.as_i64().with_context(|| format!("the {what} {json} is no signed integer of 64 bits"));
+    (!json.is_null()).then(number).transpose()
 }
 
 /// Those of an array. Anything else has none.

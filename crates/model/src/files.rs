@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Assignment, Column, Error, Expr, NodeId, Result, SqlState, TableColumn, TableStats,
-    lake::{LakeTable, LakeVersion},
+    lake::{LakeHead, LakeTable},
 };
 
 /// Names in lower case, with their values as they were written. The crate `files` knows what they mean.
@@ -221,7 +221,7 @@ pub struct FoundFiles {
     /// From a few of the files.
     pub stats: TableStats,
     /// Only for a table of Iceberg or Delta Lake.
-    pub table: Option<(LakeVersion, Prune)>,
+    pub table: Option<(Option<LakeHead>, Prune)>,
 }
 
 /// Gives the files that a scan of these columns with these conditions must read, and their statistics. It does no I/O.

@@ -113,15 +113,21 @@ pub struct EqualityDeletes {
     pub files: Vec<DeleteFile>,
 }
 
-/// What a statement has fixed of a table, so that it reads the same wherever it names it.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct LakeVersion {
-    /// Delta's version, or the id of Iceberg's snapshot if there is one.
-    pub snapshot: Option<i64>,
-    pub schema: i64,
+/// The newest state of a table when a statement first named it. The statement reads no later one, however it names the table.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LakeHead {
+    pub folder: String,
+    /// As the table's format puts it.
+    pub state: String,
 }
 
 impl LakeField {
+    /// Those of a struct, and of the structs among them.
+    pub fn members(&self) -> Vec<&Self> {
+        let FieldKind::Struct(members) = &self.kind else { return Vec::new() };
+        members.iter().flat_map(|member| [vec![member], member.members()].concat()).collect()
+    }
+
     /// A list of plain values is an array, and any other nesting a document. The error is the name of a type.
     pub fn sql_type(&self) -> Result<Type, &str> {
         match &self.kind {

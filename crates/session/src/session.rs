@@ -357,7 +357,10 @@ impl Session {
     }
 
     async fn run(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Outcome> {
-        if let Some(command) = parsed.session_command() {
+        if self.transaction.append.is_some() {
+            let message = "no statement can follow a COPY to an Iceberg table within its transaction or pipeline";
+            return Err(Error::new(SqlState::ACTIVE_TRANSACTION, message));
+        } else if let Some(command) = parsed.session_command() {
             return Box::pin(self.command(command)).await;
         }
         self.check_not_failed()?;
@@ -387,13 +390,11 @@ impl Session {
             self.cursors.declare(cursor, answer.counted(&self.memory)?, &request.caller.environment, &self.memory)?;
         }
         self.transaction.work.is_interactive |= !matches!(outcome, Outcome::Done { .. });
-        // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
-        if let Some(append) = append {
-            if self.transaction.work.read_only == Some(true) {
-                return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
-            }
-            Box::pin(append.commit()).await?;
+        if append.is_some() && self.transaction.work.read_only == Some(true) {
+            return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, "cannot write in a read-only transaction"));
         }
+        self.transaction.append = append;
+        // The commit is outside the guard: a client that is told "canceled" must find nothing changed.
         if !matches!(outcome, Outcome::CopyIn(_)) {
             self.end_statement(&request.caller.scope).await?;
             self.has_committed_early = parsed.may_run_again() && self.is_between_batches();

@@ -17,7 +17,7 @@ pub struct UserTransaction {
     pub has_written_blindly: bool,
     /// Its present statement is all of it, and so may commit outside the cluster.
     pub is_one_statement: bool,
-    /// To an Iceberg table. It commits when its statement can no longer be canceled.
+    /// To an Iceberg table. It commits with the transaction, and no other statement may come between.
     pub append: Option<Box<system::Append>>,
 }
 
@@ -67,6 +67,9 @@ impl UserTransaction {
             login.require(engine.authenticator(), right)?;
         }
         let tell = self.teller();
+        if let Some(append) = self.append {
+            Box::pin(append.commit()).await?;
+        }
         self.work.commit(scope).await.map_err(tell)
     }
 

@@ -132,7 +132,8 @@ pub enum Statement {
     ResourceGroup(crate::GroupCommand),
     /// COPY from files. It is the INSERT of their rows, under another name.
     Load(Box<Statement>),
-    /// COPY to files. `columns` is as for a `Query`. Whether the user may write there is left to the session.
+    /// COPY to files. `columns` is as for a `Query`, but a literal without a type is `Unknown`, and `not_null` unless it is NULL.
+    /// Whether the user may write there is left to the session.
     Export {
         query: Query,
         columns: Vec<TableColumn>,

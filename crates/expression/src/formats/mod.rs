@@ -17,6 +17,7 @@ pub use bytes::{hex_of_16, read_bytea, read_hex, write_hex};
 pub use foreign::admit;
 use model::{Error, Result, SqlState, Type, Value};
 pub use number::{Written, exponent_bytes};
+pub use time::{Convention, convention_of, iso_offset};
 pub use writer::ColumnWriter;
 
 use crate::{

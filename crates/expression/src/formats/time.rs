@@ -19,6 +19,23 @@ pub struct Moment {
     pub days: i32,
     micros: i64,
     zone: Option<TimeZone>,
+    convention: Option<Convention>,
+}
+
+/// A rule by which SQL reads a text that its writer may have meant otherwise.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Convention {
+    /// `201101` is the first of November 2020.
+    SixDigits,
+    /// `65` is 2065.
+    ShortYear,
+    /// `CET+1` is an hour west of Greenwich.
+    WestwardOffset,
+}
+
+/// None also for a text that is no date or timestamp.
+pub fn convention_of(text: &[u8]) -> Option<Convention> {
+    Moment::parse(text, Type::TimestampTz).ok()?.convention
 }
 
 enum Flaw {
@@ -81,7 +98,7 @@ fn plain(field: &[u8]) -> Option<Moment> {
     let year = number(&date[..4]).filter(|&year| year > 0)?;
     let days = calendar::days_from_parts(year as i32, number(&date[5..7])?, number(&date[8..])?)?;
     if rest.is_empty() {
-        return Some(Moment { days, micros: 0, zone: None });
+        return Some(Moment { days, ..Moment::default() });
     }
     let [b' ' | b'T', time @ ..] = rest else { return None };
     plain_time(days, time)
@@ -101,7 +118,7 @@ fn plain_time(days: i32, field: &[u8]) -> Option<Moment> {
     };
     let (hour, minute, second) = (number(&time[..2])?, number(&time[3..5])?, number(&time[6..])?);
     let micros = i64::from(hour * 3600 + minute * 60 + second) * SECOND_MICROS + i64::from(fraction);
-    (hour < 24 && minute < 60 && second < 60).then_some(Moment { days, micros, zone })
+    (hour < 24 && minute < 60 && second < 60).then_some(Moment { days, micros, zone, convention: None })
 }
 
 #[inline]
@@ -115,6 +132,7 @@ fn free_form(text: &str, is_time: bool) -> Result<Moment, Flaw> {
     let month_named = |word: &str| MONTHS.iter().position(|month| names(word, month)).map(|at| at as u32 + 1);
     let is_number = |word: &str| !word.is_empty() && word.bytes().all(|byte| byte.is_ascii_digit());
     let (mut numbers, mut month, mut micros, mut zone, mut before_christ) = (Vec::new(), None, None, None, false);
+    let mut convention = None;
     let mut words: Vec<_> = text.split([' ', '\t', '\n', ',']).rev().collect();
     while let Some(word) = words.pop() {
         let starts_with_digit = word.starts_with(|c: char| c.is_ascii_digit());
@@ -168,16 +186,22 @@ fn free_form(text: &str, is_time: bool) -> Result<Moment, Flaw> {
             zone = Some(iso_offset(word).ok_or(Flaw::Syntax)?);
         } else {
             zone = Some(TimeZone::in_value(word).ok_or(if word.contains('/') { Flaw::Zone } else { Flaw::Syntax })?);
+            let is_posix = word.ends_with(|c: char| c.is_ascii_digit()) && !word.contains('/');
+            convention = (is_posix && zone != Some(TimeZone::default())).then_some(Convention::WestwardOffset);
         }
     }
     match micros {
         None if is_time => return Err(Flaw::Syntax),
         Some(micros) if is_time && numbers.is_empty() && month.is_none() => {
-            return Ok(Moment { days: 0, micros, zone });
+            return Ok(Moment { days: 0, micros, zone, convention });
         }
         _ => {}
     }
-    Ok(Moment { days: date_from(&numbers, month, before_christ)?, micros: micros.unwrap_or(0), zone })
+    let convention = convention.or(match numbers[..] {
+        [all] if all.len() == 6 => Some(Convention::SixDigits),
+        _ => (!before_christ && numbers.iter().all(|it| it.len() <= 2)).then_some(Convention::ShortYear),
+    });
+    Ok(Moment { days: date_from(&numbers, month, before_christ)?, micros: micros.unwrap_or(0), zone, convention })
 }
 
 /// A first number of three digits or more is the year. Otherwise the year comes last.
@@ -231,8 +255,8 @@ fn time_of_day(text: &str) -> Result<i64, Flaw> {
 }
 
 /// `+02`, `-0330` or `+05:45`, counted eastwards.
-fn iso_offset(word: &str) -> Option<TimeZone> {
-    let (sign, digits) = word.split_at(1);
+pub fn iso_offset(word: &str) -> Option<TimeZone> {
+    let (sign, digits) = word.split_at_checked(1).filter(|(sign, _)| ["+", "-"].contains(sign))?;
     let parts: Vec<_> = match digits.len() {
         3 | 4 if !digits.contains(':') => vec![digits.get(..digits.len() - 2)?, digits.get(digits.len() - 2..)?],
         _ => digits.splitn(3, ':').collect(),

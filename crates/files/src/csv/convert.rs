@@ -6,6 +6,7 @@ use model::SqlState;
 
 use super::{
     EmptyRows, Reading,
+    points::Points,
     records::{BACKSLASH_ADVICE, Block, Row},
     totals::Totals,
 };
@@ -26,6 +27,7 @@ pub struct CsvConverter {
     pub width: usize,
     pub totals: Totals,
     pub mark: OwnMark,
+    pub points: Points,
 }
 
 impl CsvConverter {
@@ -41,7 +43,8 @@ impl CsvConverter {
             }
             for ((own, to), builder) in self.columns.iter().zip(&mut builders) {
                 let value = row.field(*own).value(&self.reading);
-                builder.append(value, Numbers::Local).map_err(|mut error| {
+                let is_clear = value.filter(|_| to.is_of_numbers()).map_or(Ok(()), |it| self.points.check(*own, it));
+                is_clear.and_then(|()| builder.append(value, Numbers::Local)).map_err(|mut error| {
                     if error.state == SqlState::INVALID_ENCODING {
                         error = error.with_hint("If the file is not in UTF-8, say which is its --encoding.");
                     }

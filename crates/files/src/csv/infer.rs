@@ -193,10 +193,17 @@ impl Judge {
             [b'0'..=b'9', _, _, _, b'-', _, _, b'-', _, b'0'..=b'9', time @ ..] => time,
             _ => Date::split(value).filter(Date::is_customary)?.rest,
         };
+        let colons = |clock: &[u8]| clock.iter().filter(|&&byte| byte == b':').count();
         let guess = match time.get(1..).map(|time| exact::split_clock(time.trim_ascii_start())) {
             None => Guess::Date,
             Some((clock, _)) if !clock.contains(&b':') => return None,
             Some((_, b"" | b" AM" | b" PM" | b" am" | b" pm")) => Guess::Timestamp,
+            // `14:30-15:30` is more likely from and to than a time with an offset.
+            Some((clock, [b'-', end @ ..] | [b' ', b'-', end @ ..]))
+                if time[0] != b'T' && colons(clock) == colons(end) =>
+            {
+                return None;
+            }
             Some((_, [b'Z' | b'z'] | [b'+' | b'-', ..] | [b' ', b'+' | b'-', ..] | b" UTC")) => Guess::TimestampTz,
             Some(_) => return None,
         };
@@ -273,6 +280,8 @@ mod tests {
             ("1/31/2024 1:05 PM", "timestamp without time zone"),
             ("31/31/2024", "text"),
             ("1.2.10", "text"),
+            ("2024-03-01 14:30-15:30", "text"),
+            ("2024-03-01 14:30:00-05:00|2024-03-01T14:30-05:00", "timestamp with time zone"),
             ("12-10-11", "text"),
             ("2024-03-01 10:00:00.123456789", "text"),
             ("1.00000000000000000001e5", "text"),

@@ -12,6 +12,7 @@ use serde::{
     de::{MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
+use sql::MAX_NAME_BYTES;
 
 use super::{
     Block, Reading,
@@ -19,7 +20,7 @@ use super::{
     records::{Blocks, Quoting},
 };
 use crate::{
-    File, explained,
+    File, explained, names,
     values::{Builder, Numbers, Target},
 };
 
@@ -46,11 +47,24 @@ pub fn survey(block: &Block) -> Result<Vec<(String, Guess)>> {
             plain => judge.guess(plain),
         };
         let at = *positions.entry(key.clone()).or_insert(found.len());
-        found.extend((at == found.len()).then(|| (key.into_owned(), guess)));
+        if at == found.len() {
+            let name = names::cut(&key);
+            let is_clear = name.len() + size_of::<char>() <= MAX_NAME_BYTES || found.iter().all(|it| it.0 != name);
+            ensure!(is_clear, "two keys are the same in their first {MAX_NAME_BYTES} bytes: \"{name}\"");
+            found.push((name.into(), guess));
+        }
         found[at].1 = found[at].1.and(guess);
         ensure!(found.len() <= MOST_KEYS, "the objects have more than {MOST_KEYS} different keys");
     }
     Ok(found)
+}
+
+/// Names the first line that is no object.
+pub fn check(block: &Block, file: &File) -> Result<()> {
+    let mut lines = block.lines().filter(|(_, line)| !line.trim_ascii().is_empty());
+    lines.try_for_each(|(number, line)| {
+        members(line).map(drop).with_context(|| format!("{}, line {number}", file.location))
+    })
 }
 
 pub struct JsonConverter {
@@ -84,7 +98,8 @@ impl JsonConverter {
 
     fn sort_out<'a>(&self, line: &'a [u8], values: &mut [Option<&'a str>]) -> Result<()> {
         for (Text(key), value) in members(line)? {
-            match self.keys.get(&*key).or_else(|| self.keys.get(&key.to_lowercase())) {
+            let key = names::cut(&key);
+            match self.keys.get(key).or_else(|| self.keys.get(&key.to_lowercase())) {
                 Some(&Some(at)) => ensure!(values[at].replace(value.get()).is_none(), "the key \"{key}\" occurs twice"),
                 None if self.refused.as_ref().is_none_or(|refused| refused.contains(&key.to_lowercase())) => {
                     bail!("the key \"{key:.100}\" is in none of the file's first lines, and would be lost")

@@ -9,7 +9,7 @@ use super::{
 };
 use crate::names;
 
-const DELIMITERS: [u8; 4] = *b",\t;|";
+pub const DELIMITERS: [u8; 4] = *b",\t;|";
 
 /// How many lines are looked at. A title with notes is shorter.
 const SAMPLE_LINES: usize = 32;

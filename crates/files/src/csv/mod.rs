@@ -8,6 +8,7 @@ mod headless;
 pub mod infer;
 pub mod json_lines;
 mod layout;
+pub mod points;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, ValueEnum};
 use encoding_rs::Encoding;
 use indicatif::ProgressBar;
-pub use layout::Layout;
+pub use layout::{DELIMITERS, Layout};
 pub use records::Block;
 use records::{Blocks, Quoting};
 use sql::{CopyFormat, CopyOptions};
@@ -108,6 +109,9 @@ pub struct Reading {
     /// Numbers are written as 1234,5 or 1.234,5
     #[arg(long)]
     pub decimal_comma: bool,
+    /// 1.500 is one and a half [default: as the file's other values show]
+    #[arg(long, conflicts_with = "decimal_comma")]
+    pub decimal_point: bool,
     #[arg(skip)]
     has_one_column: bool,
     /// No memory is set aside for the window of a decoder, so a file that has one fails with `NeedsWindow`.

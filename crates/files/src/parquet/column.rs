@@ -66,7 +66,7 @@ impl ParquetColumn {
     fn route(from: Stored, declared: Type, Target { column: to, conversion, .. }: &Target) -> Result<Route> {
         let Conversion { time_zone, coerces, types_are_guessed, .. } = *conversion;
         let (source, wanted) = (from.ty.scalar(), to.ty.scalar());
-        let gets_zone = (from.ty, to.ty.unrounded()) == (Type::Timestamp, Type::TimestampTz);
+        let gets_zone = (source, wanted.unrounded()) == (Type::Timestamp, Type::TimestampTz);
         if from.is_int96 && gets_zone && time_zone != TimeZone::default() && !coerces {
             let error = Error::new(
                 SqlState::INVALID_PARAMETER_VALUE,
@@ -143,9 +143,10 @@ impl ParquetColumn {
 
     fn as_written(&self, array: &ArrayRef) -> Result<ArrayRef> {
         let Stored { ty, calendar, .. } = self.from;
-        if !self.to.conversion.coerces && nested::any_leaf(array, has_nanoseconds) {
+        if !self.to.conversion.coerces && nested::leaves(array).iter().any(has_nanoseconds) {
             return Err(exact::lost_nanoseconds(ty));
         }
+        let calendar = if array.data_type().is_nested() { calendar.within(&nested::leaves(array))? } else { calendar };
         match array.data_type() {
             _ if let Some(reshape) = &self.reshape => return nested::to_jsonb(&reshape.apply(array)?),
             _ if ty == Type::Jsonb => return nested::to_jsonb(array),

@@ -42,6 +42,18 @@ pub fn read(file: &File) -> Result<(ParquetMetaData, u64)> {
     Ok((footer.build(), bytes as u64))
 }
 
+pub fn without_statistics(footer: ParquetMetaData, leaves: &[usize]) -> parquet::errors::Result<ParquetMetaData> {
+    let mut footer = footer.into_builder();
+    for mut group in footer.take_row_groups() {
+        for &leaf in leaves {
+            let chunk = &mut group.columns_mut()[leaf];
+            *chunk = chunk.clone().into_builder().clear_statistics().build()?;
+        }
+        footer = footer.add_row_group(group);
+    }
+    Ok(footer.build())
+}
+
 /// A number of Thrift's compact form, or of Parquet's encodings.
 pub fn varint(bytes: &mut &[u8]) -> Option<u64> {
     let own = bytes.split_off(..=bytes.iter().take(10).position(|&byte| byte < 0x80)?)?;

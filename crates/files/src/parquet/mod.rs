@@ -13,11 +13,15 @@ mod statistics;
 mod unknown_types;
 mod write;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::{
-    array::AsArray,
+    array::{ArrayRef, AsArray},
     datatypes::{DataType, Field, Fields, Schema, TimeUnit, TimestampMicrosecondType, TimestampNanosecondType},
 };
 pub use batches::GroupReader;
@@ -35,7 +39,7 @@ use parquet::{
     },
     basic::{ConvertedType, Encoding, LogicalType, Type as Physical},
     file::metadata::{ColumnChunkMetaData, ParquetMetaData},
-    schema::types::Type as Node,
+    schema::types::ColumnDescriptor,
 };
 use spark::Calendar;
 pub use statistics::{Estimator, possible_values};
@@ -129,41 +133,38 @@ impl ParquetFile {
     fn describe(file: File) -> Result<Self> {
         let (footer, footer_bytes) = footer::read(&file)?;
         check_single(&file, &footer, footer_bytes)?;
-        let found = ArrowReaderMetadata::try_new(Arc::new(footer), ArrowReaderOptions::new())?;
-        let (footer, mut fields, mut columns, mut arrays) = (found.metadata(), Vec::new(), Vec::new(), Vec::new());
+        // Arrow panics on a type that it does not know, such as the Int128 of Polars.
+        let found = catch_unwind(AssertUnwindSafe(|| {
+            ArrowReaderMetadata::try_new(Arc::new(footer), ArrowReaderOptions::new())
+        }));
+        let found = found
+            .ok()
+            .context("its Arrow schema has an unknown type, such as an integer of 128 bits. Cast that column")??;
+        let footer = &statistics::without_false_statistics(&found)?;
+        let (mut fields, mut columns, mut arrays) = (Vec::new(), Vec::new(), Vec::new());
+        let mut descriptions = found.parquet_schema().columns().iter();
         let writer = footer.file_metadata().created_by().unwrap_or_default();
         let is_export = writer.starts_with("parquet-rs") && found.parquet_schema().name() == ROOT_NAME;
         // INT96 does not say whether it is an instant or a clock's reading. Spark and Hive write instants.
         let has_instants = property(footer, ARROW_SCHEMA_META_KEY).is_none()
             && (writer.starts_with("parquet-mr version") || spark::version(footer).is_some());
-        for (field, node) in found.schema().fields().iter().zip(found.parquet_schema().root_schema().get_fields()) {
-            let (mut field, info) = (Field::clone(field), node.get_basic_info());
-            let name = field.name().clone();
-            field.set_data_type(nested::map_leaves(field.data_type(), read_as));
-            // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
-            let is_int96 = node.is_primitive() && node.get_physical_type() == Physical::INT96;
-            if is_int96 {
-                let zone = if let DataType::Timestamp(_, zone) = field.data_type() { zone.clone() } else { None };
-                field.set_data_type(DataType::Timestamp(
-                    TimeUnit::Microsecond,
-                    zone.or(has_instants.then(|| "UTC".into())),
-                ));
-            }
-            let array_type = match (info.logical_type_ref(), info.converted_type()) {
-                _ if field.data_type().is_nested() => {
-                    nested_type(&field, node, footer).map_err(|it| format!("column {name}: {it}"))
-                }
-                (_, ConvertedType::INTERVAL) => {
+        for field in found.schema().fields() {
+            let (name, mut own) = (field.name().clone(), Vec::new());
+            let field = nested::map_leaves(field, &mut |leaf| {
+                own.extend(descriptions.next());
+                own.last().map_or(leaf.clone(), |description| read_as(&leaf, description, has_instants))
+            });
+            let is_int96 = own.iter().any(|it| it.physical_type() == Physical::INT96);
+            let array_type = match own.iter().any(|it| it.converted_type() == ConvertedType::INTERVAL) {
+                true => {
                     Err(format!("column {name} is a Parquet INTERVAL, whose months cannot be read. Write it as text"))
                 }
-                (Some(LogicalType::Uuid), _) => Ok(Type::Uuid),
-                (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => Ok(Type::Text),
-                _ => columns::sql_type(&field).map_err(|error| format!("column {name}: {error}")),
+                false => nested::sql_type(&field).map_err(|error| format!("column {name}: {error}")),
             };
             let is_list_of_nothing = matches!(field.data_type(), DataType::List(item) if item.data_type().is_null());
             let stored = |ty| Stored {
                 ty,
-                calendar: Calendar::of(footer, ty, is_int96),
+                calendar: Calendar::of(footer, ty, is_int96, field.data_type().is_nested()),
                 is_int96,
                 seems_all_null: false,
                 is_list_of_nothing,
@@ -209,9 +210,13 @@ impl ParquetFile {
         };
         for (micros, nanos) in read(&self.metadata)?.zip(read(&self.in_nanoseconds)?) {
             for ((micros, nanos), &at) in micros?.columns().iter().zip(nanos?.columns()).zip(&suspects) {
-                let kept =
-                    micros.as_primitive::<TimestampMicrosecondType>().iter().map(|it| Some(it?.wrapping_mul(1000)));
-                if kept.ne(nanos.as_primitive::<TimestampNanosecondType>()) {
+                let differs = |(micros, nanos): (ArrayRef, ArrayRef)| {
+                    let both = micros
+                        .as_primitive_opt::<TimestampMicrosecondType>()
+                        .zip(nanos.as_primitive_opt::<TimestampNanosecondType>());
+                    both.is_some_and(|(micros, nanos)| micros.iter().map(|it| Some(it?.wrapping_mul(1000))).ne(nanos))
+                };
+                if nested::leaves(micros).into_iter().zip(nested::leaves(nanos)).any(differs) {
                     return Ok(Some(at));
                 }
             }
@@ -319,37 +324,25 @@ struct Decoder {
     batch_rows: usize,
 }
 
-/// The values that need more than their Arrow type to be read right are refused within a nested column.
-fn nested_type(field: &Field, node: &Node, footer: &ParquetMetaData) -> model::Result<Type> {
-    fn is_special(node: &Node, footer: &ParquetMetaData) -> bool {
-        if node.is_group() {
-            return node.get_fields().iter().any(|node| is_special(node, footer));
+/// A plain column, or a plain value within a nested one, with all that Parquet says of it and Arrow's type does not.
+fn read_as(written: &Field, description: &ColumnDescriptor, has_instants: bool) -> Field {
+    let ty = match written.data_type() {
+        // Spark's old timestamps. Counted in nanoseconds, the year 9999 would wrap around.
+        ty if description.physical_type() == Physical::INT96 => {
+            let zone = if let DataType::Timestamp(_, zone) = ty { zone.clone() } else { None };
+            DataType::Timestamp(TimeUnit::Microsecond, zone.or(has_instants.then(|| "UTC".into())))
         }
-        use ConvertedType::*;
-        let converted = node.get_basic_info().converted_type();
-        let is_legacy = Calendar::of(footer, Type::Date, false) != Calendar::Gregorian;
-        node.get_physical_type() == Physical::INT96
-            || converted == INTERVAL
-            || is_legacy && matches!(converted, DATE | TIMESTAMP_MILLIS | TIMESTAMP_MICROS)
-    }
-    if is_special(node, footer) {
-        return Err(model::Error::unsupported("an INT96, an INTERVAL or Spark's legacy calendar in a nested column"));
-    }
-    let without_views = |leaf: &DataType| match leaf {
-        DataType::Utf8View => DataType::Utf8,
-        DataType::BinaryView => DataType::Binary,
-        other => other.clone(),
-    };
-    nested::sql_type(&field.clone().with_data_type(nested::map_leaves(field.data_type(), without_views)))
-}
-
-/// Strings are views into their pages, so a long one that a dictionary repeats takes no room until the batch has been
-/// cut and filtered.
-fn read_as(written: &DataType) -> DataType {
-    match written {
+        // Strings are views into their pages, so a long one that a dictionary repeats takes no room until the batch has
+        // been cut and filtered.
         DataType::Utf8 | DataType::LargeUtf8 => DataType::Utf8View,
         DataType::Binary | DataType::LargeBinary => DataType::BinaryView,
         other => other.clone(),
+    };
+    let field = written.clone().with_data_type(ty);
+    match (description.logical_type_ref(), description.converted_type()) {
+        (Some(LogicalType::Uuid), _) => columns::meaning(field, Type::Uuid),
+        (Some(LogicalType::Enum), _) | (_, ConvertedType::ENUM) => columns::meaning(field, Type::Text),
+        _ => field,
     }
 }
 

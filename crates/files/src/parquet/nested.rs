@@ -22,13 +22,18 @@ pub fn sql_type(field: &Field) -> Result<Type> {
             _ => columns::sql_type(field).map(drop),
         }
     }
+    let field = &map_leaves(field, &mut |leaf| match leaf.data_type() {
+        DataType::Utf8View => leaf.with_data_type(DataType::Utf8),
+        DataType::BinaryView => leaf.with_data_type(DataType::Binary),
+        _ => leaf,
+    });
     columns::sql_type(field).or_else(|_| check(field).map(|()| Type::Jsonb))
 }
 
-/// The type with `change` applied to each of its plain values, and with only one kind of list.
-pub fn map_leaves(ty: &DataType, change: fn(&DataType) -> DataType) -> DataType {
-    let inner = |field: &FieldRef| Arc::new(Field::clone(field).with_data_type(map_leaves(field.data_type(), change)));
-    match ty {
+/// The field with `change` applied to each of its plain values in turn, and with only one kind of list.
+pub fn map_leaves(field: &Field, change: &mut dyn FnMut(Field) -> Field) -> Field {
+    let mut inner = |field: &FieldRef| Arc::new(map_leaves(field, change));
+    let ty = match field.data_type() {
         DataType::List(item)
         | DataType::LargeList(item)
         | DataType::FixedSizeList(item, _)
@@ -37,8 +42,19 @@ pub fn map_leaves(ty: &DataType, change: fn(&DataType) -> DataType) -> DataType 
         DataType::Map(entries, is_sorted) => DataType::Map(inner(entries), *is_sorted),
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(inner).collect()),
         // The library misreads a column that was once a dictionary of fixed-width bytes, if it is asked for one again.
-        DataType::Dictionary(_, values) => map_leaves(values, change),
-        plain => change(plain),
+        DataType::Dictionary(_, values) => return map_leaves(&field.clone().with_data_type(*values.clone()), change),
+        _ => return change(field.clone()),
+    };
+    field.clone().with_data_type(ty)
+}
+
+/// Those of the `children` of an array of this type.
+fn child_fields(ty: &DataType) -> &[FieldRef] {
+    match ty {
+        DataType::List(item) => std::slice::from_ref(item),
+        DataType::Map(entries, _) => child_fields(entries.data_type()),
+        DataType::Struct(fields) => fields,
+        _ => &[],
     }
 }
 
@@ -52,9 +68,13 @@ fn children(array: &dyn Array) -> (&[ArrayRef], Option<&OffsetBuffer<i32>>) {
     }
 }
 
-/// Whether `test` holds for the array, if it is plain, or else for any of the plain ones within it.
-pub fn any_leaf(array: &ArrayRef, test: fn(&ArrayRef) -> bool) -> bool {
-    if array.data_type().is_nested() { children(array).0.iter().any(|it| any_leaf(it, test)) } else { test(array) }
+/// The array, if it is plain, or else the plain ones within it.
+pub fn leaves(array: &ArrayRef) -> Vec<ArrayRef> {
+    if array.data_type().is_nested() {
+        children(array).0.iter().flat_map(leaves).collect()
+    } else {
+        vec![array.clone()]
+    }
 }
 
 /// About what these rows take once they are converted.
@@ -131,17 +151,23 @@ enum Kind {
 
 impl Node {
     fn of(array: &ArrayRef) -> Result<Self> {
+        Self::of_field(array, &Field::new("", array.data_type().clone(), true))
+    }
+
+    fn of_field(array: &ArrayRef, field: &Field) -> Result<Self> {
         let (children, offsets) = children(array);
         let kind = match (array.data_type(), offsets.cloned()) {
             (DataType::Map(..), Some(offsets)) => Kind::Map(offsets),
             (_, Some(offsets)) => Kind::List(offsets),
             (DataType::Struct(fields), _) => Kind::Struct(fields.iter().map(|field| quoted(field.name())).collect()),
-            (plain, _) => {
-                let ty = columns::sql_type(&Field::new("", plain.clone(), true))?;
+            _ => {
+                let ty = columns::sql_type(field)?;
                 Kind::Plain(Box::new(JsonWriter::new(&columns::convert(array, ty)?, ty, TimeZone::default())))
             }
         };
-        Ok(Self { nulls: array.logical_nulls(), kind, children: children.iter().map(Self::of).collect::<Result<_>>()? })
+        let children =
+            children.iter().zip(child_fields(array.data_type())).map(|(it, field)| Self::of_field(it, field));
+        Ok(Self { nulls: array.logical_nulls(), kind, children: children.collect::<Result<_>>()? })
     }
 
     fn write(&self, row: usize, out: &mut Vec<u8>) {

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use arrow::{
     array::{ArrayRef, AsArray},
-    datatypes::{Date32Type, TimestampMicrosecondType},
+    compute::cast,
+    datatypes::{DataType, Date32Type, Int64Type, TimeUnit, TimestampMicrosecondType},
 };
 use model::{Error, Result, Type};
 use parquet::file::metadata::ParquetMetaData;
@@ -39,8 +40,12 @@ pub fn version(footer: &ParquetMetaData) -> Option<(u32, u32)> {
 }
 
 impl Calendar {
-    pub fn of(footer: &ParquetMetaData, ty: Type, is_int96: bool) -> Self {
+    pub fn of(footer: &ParquetMetaData, ty: Type, is_int96: bool, is_nested: bool) -> Self {
         let (mark, optional_since) = match ty {
+            // It may have dates beside its INT96.
+            _ if is_nested && let hybrid @ Self::Hybrid { .. } = Self::of(footer, Type::Date, false, false) => {
+                return hybrid;
+            }
             _ if is_int96 => ("org.apache.spark.legacyINT96", (3, 1)),
             Type::Date | Type::TimestampTz => ("org.apache.spark.legacyDateTime", (3, 0)),
             _ => return Self::Gregorian,
@@ -50,6 +55,26 @@ impl Calendar {
         }
         let zone = property(footer, "org.apache.spark.timeZone").map(|zone| zone.trim_start_matches("Etc/"));
         Self::Hybrid { is_in_utc: matches!(zone, Some("UTC" | "GMT" | "Z" | "+00:00")) }
+    }
+
+    /// That of the plain values within a nested column. They are not converted, so all must be the same in both calendars.
+    pub fn within(self, leaves: &[ArrayRef]) -> Result<Self> {
+        let is_early = |leaf: &ArrayRef| {
+            let first = match leaf.data_type() {
+                DataType::Date32 => FIRST_GREGORIAN_DAY,
+                DataType::Timestamp(TimeUnit::Millisecond, _) => FIRST_DAY_OF_ZONE_RULES * DAY_MICROS / 1000,
+                DataType::Timestamp(TimeUnit::Microsecond, _) => FIRST_DAY_OF_ZONE_RULES * DAY_MICROS,
+                _ => return false,
+            };
+            cast(leaf, &DataType::Int64)
+                .map_or(true, |all| all.as_primitive::<Int64Type>().iter().flatten().any(|it| it < first))
+        };
+        match self != Self::Gregorian && leaves.iter().any(is_early) {
+            true => Err(Error::unsupported(
+                "a date before 1582 or a timestamp before 1900 in Spark's legacy calendar, in a nested column,",
+            )),
+            false => Ok(Self::Gregorian),
+        }
     }
 
     /// The array, which is of `ty`, in the Gregorian calendar.

@@ -1,11 +1,19 @@
 //! What a footer says of a column: bounds, which rule out row groups and so must be sure, and estimates, which need not.
 
-use arrow::array::{Array, ArrayRef};
+use std::sync::Arc;
+
+use arrow::{
+    array::{Array, ArrayRef},
+    datatypes::DataType,
+};
 use model::{ColumnStats, Type, Value};
 use parquet::{
-    arrow::arrow_reader::statistics::StatisticsConverter,
+    arrow::{
+        ARROW_SCHEMA_META_KEY,
+        arrow_reader::{ArrowReaderMetadata, statistics::StatisticsConverter},
+    },
     basic::{ColumnOrder, Encoding, SortOrder, Type as Physical},
-    file::metadata::ColumnChunkMetaData,
+    file::metadata::{ColumnChunkMetaData, ParquetMetaData},
 };
 use storage::Extremes;
 
@@ -66,6 +74,28 @@ impl ParquetFile {
         let bounds = value(converter.row_group_mins(group).ok()?).zip(value(converter.row_group_maxes(group).ok()?));
         bounds.filter(|(least, greatest)| least <= greatest)
     }
+}
+
+/// Before release 11, Arrow's C++ library wrote the statistics of a dictionary array from some of its entries, and not from
+/// its rows. Those are removed. `found` has the types that the file names, if it names any.
+pub fn without_false_statistics(found: &ArrowReaderMetadata) -> parquet::errors::Result<Arc<ParquetMetaData>> {
+    let (footer, schema) = (found.metadata(), found.parquet_schema());
+    let writer = footer.file_metadata().created_by().unwrap_or_default();
+    let release = writer
+        .strip_prefix("parquet-cpp")
+        .and_then(|it| it.split_once("version ")?.1.split('.').next()?.parse::<u32>().ok());
+    let may_be_dictionary = |&leaf: &usize| {
+        let ty = found.schema().field(schema.get_column_root_idx(leaf)).data_type();
+        schema.column(leaf).physical_type() == Physical::BYTE_ARRAY
+            && (matches!(ty, DataType::Dictionary(..)) || super::property(footer, ARROW_SCHEMA_META_KEY).is_none())
+    };
+    let leaves = Vec::from_iter(
+        (0..schema.num_columns()).filter(|leaf| release.is_some_and(|it| it < 11) && may_be_dictionary(leaf)),
+    );
+    if leaves.is_empty() {
+        return Ok(footer.clone());
+    }
+    Ok(Arc::new(super::footer::without_statistics(ParquetMetaData::clone(footer), &leaves)?))
 }
 
 /// Sums up some row groups of a column.

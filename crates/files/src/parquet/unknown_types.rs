@@ -19,16 +19,12 @@ pub fn decode_footer(bytes: &[u8]) -> Result<ParquetMetaData> {
     drop(footer);
     let known = SchemaDescriptor::new(without_unknown(&written.root_schema_ptr())?);
     let options = ParquetMetaDataOptions::new().with_schema(Arc::new(known));
-    let mut footer = ParquetMetaDataReader::decode_metadata_with_options(bytes, Some(&options))?.into_builder();
-    for mut group in footer.take_row_groups() {
-        for (chunk, column) in group.columns_mut().iter_mut().zip(written.columns()) {
-            if is_unknown(column.self_type()) {
-                *chunk = chunk.clone().into_builder().clear_statistics().build()?;
-            }
-        }
-        footer = footer.add_row_group(group);
-    }
-    Ok(footer.build())
+    let leaves =
+        Vec::from_iter((0..written.num_columns()).filter(|&leaf| is_unknown(written.column(leaf).self_type())));
+    super::footer::without_statistics(
+        ParquetMetaDataReader::decode_metadata_with_options(bytes, Some(&options))?,
+        &leaves,
+    )
 }
 
 fn is_unknown(node: &Type) -> bool {

@@ -7,6 +7,7 @@ use arrow::{
     array::RecordBatch,
     datatypes::{DataType, Field, Schema, SchemaRef},
 };
+use expression::array::to_elements;
 use formats::columns::{self, TYPE_KEY};
 use model::{TableColumn, Type};
 use parquet::{
@@ -130,8 +131,12 @@ impl GroupEncoder {
         if !self.layout.is_of_table {
             return self.encode(batch);
         }
-        let is_infinite = |array| expression::with_foreign_infinities(&model::form::flatten(array)).is_some();
-        if batch.columns().iter().any(is_infinite) {
+        let is_infinite = |(array, ty): (_, &Type)| {
+            let values = || ty.element().map_or_else(|| model::form::flatten(array), |it| to_elements(array, it).0);
+            matches!(ty.scalar().unrounded(), Type::Date | Type::Timestamp | Type::TimestampTz)
+                && expression::with_foreign_infinities(&values()).is_some()
+        };
+        if batch.columns().iter().zip(&self.layout.types).any(is_infinite) {
             return Err(model::Error::unsupported("an infinite date or timestamp in an Iceberg table").into());
         }
         columns::for_client(batch.clone(), self.layout.types.as_slice().into())

@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::{FutureExt, TryStreamExt};
 use lake::{
     Store,
     iceberg::{Addition, Definition, Metadata, NewDataFile, NextSnapshot, Numbered, Target},
@@ -67,10 +68,8 @@ impl Home {
             Self::Catalog(table) => Ok(table.load()?.map(|metadata| (metadata, None))),
             Self::Folder(folder) => match Metadata::newest_in(store, folder)? {
                 None => Ok(None),
-                Some((path, Numbered::InFolder(number))) => {
-                    Ok(Some((Metadata::read(store, &path)?, Some((path, number)))))
-                }
-                Some((_, Numbered::InCatalog(_))) => bail!(Error::new(
+                Some((table, path, Numbered::InFolder(number))) => Ok(Some((table, Some((path, number))))),
+                Some((.., Numbered::InCatalog(_))) => bail!(Error::new(
                     SqlState::NOT_IN_PREREQUISITE_STATE,
                     format!(
                         "{folder} belongs to a catalog, which would not see the new rows\nAppend through that catalog."
@@ -105,7 +104,8 @@ impl Append {
         match &home {
             _ if existing.is_some() => {}
             Home::Folder(folder) => {
-                let is_free = store.names(folder, "")?.iter().all(|name| name == "data" || name == "metadata");
+                let is_own = |name: String| std::future::ready(["data", "metadata", ""].contains(&name.as_str()));
+                let is_free = wait(store.locate(folder)?.file_names().try_all(is_own))?;
                 ensure!(
                     is_free,
                     Error::new(SqlState::DUPLICATE_FILE, format!("{folder} is not empty, and is no Iceberg table"))
@@ -168,20 +168,31 @@ impl Append {
     fn add_snapshot(&mut self, unanswered: &mut usize) -> Result<()> {
         let (location, began) = (self.location.clone(), Instant::now());
         let (store, addition) = (Tables::new(&location, MOST_LISTED_FILES)?, self.addition.take().context("no files")?);
-        let (mut failure, mut lost, mut tries) = (None, None, 0);
+        // The tries that may yet take effect, and the files of the last one, if the next look at the table decides it.
+        let (mut failure, mut open, mut decided, mut tries) = (None, Vec::new(), None::<Vec<Location>>, 0);
+        let mut last_number = None;
         loop {
             let current = self.home.load(&store)?;
             let (table, file) = match (&current, &self.staged) {
-                (Some((table, _)), _) if table.has_snapshot(addition.snapshot)? => return Ok(()),
                 (Some((table, file)), _) => (table, file.as_ref()),
                 (None, Some(staged)) => (staged, None),
                 (None, None) => {
                     bail!(Error::new(SqlState::SERIALIZATION_FAILURE, "the Iceberg table has been dropped meanwhile"))
                 }
             };
-            if let Some(list) = lost.take() {
+            ensure!(file.map(|it| it.1) >= last_number, "the folder does not list the commit's file");
+            let are_taken = open.iter().map(|tried| table.has_taken(tried)).collect::<Result<Vec<_>>>()?;
+            if are_taken.contains(&Some(true)) {
+                if let (Home::Folder(folder), Some((_, number))) = (&self.home, file) {
+                    write_hint(&store, folder, *number);
+                }
+                return Ok(());
+            }
+            ensure!(!are_taken.contains(&None), "the table's snapshots have expired since the commit was sent");
+            if let Some(files) = decided.take() {
                 *unanswered -= 1;
-                wait(new_file::delete(&list)).ok();
+                open.pop();
+                wait(new_file::delete_all(&files).map(anyhow::Ok)).ok();
             }
             self.target.check_unchanged(table, self.staged.is_some())?;
             if addition.rows() == 0 && current.is_some() {
@@ -198,17 +209,26 @@ impl Append {
             let mut next = addition.after(&store, table, &self.target, now_ms)?;
             let list = store.locate(&next.list_path)?;
             put(&list, std::mem::take(&mut next.list), &mut self.made)?;
+            let mut files = vec![list];
             let committed = match &self.home {
                 Home::Catalog(rest) => rest.commit(&table.commit_request(&next, &self.target, current.is_none())?)?,
-                Home::Folder(folder) => commit_in_folder(&store, folder, (table, file), &next)?,
+                Home::Folder(folder) => commit_in_folder(&store, folder, (table, file), &next, &mut files)?,
             };
+            let is_accepted = matches!(committed, Committed::Yes);
             match committed {
-                Committed::Yes => return Ok(()),
-                // A proxy may have repeated a request that had succeeded, so only the next look at the table is proof.
-                Committed::Lost => (*unanswered, lost) = (*unanswered + 1, Some(list)),
-                Committed::Unknown(error) => (*unanswered, failure) = (*unanswered + 1, Some(error)),
+                Committed::Yes if matches!(self.home, Home::Catalog(_)) => return Ok(()),
+                // Only the next look at the table is proof. A folder's name may have been free because later commits had
+                // cleaned it up, and a proxy may have repeated a request that had succeeded.
+                Committed::Yes | Committed::Lost => decided = Some(files),
+                Committed::Unknown(error) => failure = Some(error),
             }
-            sleep(LONGEST_PAUSE.mul_f64(rand::random()))?;
+            *unanswered += 1;
+            open.push(next);
+            if is_accepted {
+                last_number = Some(file.map_or(1, |it| it.1 + 1));
+            } else {
+                sleep(LONGEST_PAUSE.mul_f64(rand::random()))?;
+            }
         }
     }
 }
@@ -234,23 +254,35 @@ fn commit_in_folder(
     folder: &str,
     (table, file): (&Metadata, Option<&(String, u64)>),
     next: &NextSnapshot,
+    made: &mut Vec<Location>,
 ) -> Result<Committed> {
-    let path = |number: u64| store.locate(&format!("{folder}/metadata/v{number}.metadata.json"));
-    let (mut number, text) = (file.map_or(1, |it| it.1 + 1), table.followed_by(next, file.map(|it| it.0.as_str()))?);
+    let (number, text) = (file.map_or(1, |it| it.1 + 1), table.followed_by(next, file.map(|it| it.0.as_str()))?);
     // Such a writer would not find the name taken.
     let is_compressed = file.is_some_and(|it| it.0.contains(".gz.metadata.json") || it.0.ends_with(".gz"));
     ensure!(!is_compressed, Error::unsupported("appending to a folder whose metadata files are compressed"));
-    if let Err(error) = put(&path(number)?, text, &mut Vec::new()) {
-        return Ok(if error.chain().any(new_file::is_taken) { Committed::Lost } else { Committed::Unknown(error) });
-    }
-    // Only other readers need the hint. A later commit may have written its own first.
+    let place = numbered_file(store, folder, number)?;
+    Ok(match put(&place, text, &mut Vec::new()) {
+        Ok(()) => {
+            made.push(place);
+            Committed::Yes
+        }
+        Err(error) if error.chain().any(new_file::is_taken) => Committed::Lost,
+        Err(error) => Committed::Unknown(error),
+    })
+}
+
+fn numbered_file(store: &Tables, folder: &str, number: u64) -> Result<Location> {
+    store.locate(&format!("{folder}/metadata/v{number}.metadata.json"))
+}
+
+/// Only other readers need it. A later commit may have written its own first.
+fn write_hint(store: &Tables, folder: &str, mut number: u64) {
     let hint = store.locate(&format!("{folder}/metadata/version-hint.text"));
     while hint.as_ref().is_ok_and(|hint| wait(new_file::replace(hint, number.to_string().into())).is_ok())
-        && path(number + 1).is_ok_and(|later| existing(&later).is_ok())
+        && numbered_file(store, folder, number + 1).is_ok_and(|later| existing(&later).is_ok())
     {
         number += 1;
     }
-    Ok(Committed::Yes)
 }
 
 /// From its footer. All of its rows are in the partition of the first.

@@ -11,7 +11,7 @@ use model::{
 };
 use parquet::arrow::PARQUET_FIELD_ID_META_KEY;
 
-use super::reshape::Reshape;
+use super::reshape::{Reshape, missing};
 use crate::{
     exact::Conversion,
     explained,
@@ -75,12 +75,12 @@ impl<'a> Wanted<'a> {
                 (None, Some(own)) => {
                     let from = file.stored(own)?;
                     let column = ParquetColumn::new(Stored { ty: meant(from.ty, ty), ..from }, ty, target);
-                    let reshape =
-                        (ty == Type::Jsonb).then(|| Reshape::new(stored[own].data_type(), field, self.uses_ids));
+                    let reshape = (ty == Type::Jsonb)
+                        .then(|| Reshape::new(stored[own].data_type(), field, self.uses_ids, self.constants));
                     columns.push((own, column.map_err(explained)?.reshaped(reshape.transpose()?)));
                     Origin::File(own)
                 }
-                _ => match constant.unwrap_or(&field.default) {
+                _ => match constant.map_or_else(|| missing(field, self.uses_ids, self.constants), Ok)? {
                     Value::Null if !to.not_null => Origin::Absent,
                     value => {
                         let column = ParquetColumn::new(Stored::plain(ty), ty, target).map_err(explained)?;

@@ -7,10 +7,14 @@ use lake::{Moment, Snapshot, iceberg::Metadata};
 use model::{
     ColumnStats, Error, SqlState, TableColumn, TableStats, Type, Value,
     files::{CATALOG_SCHEME, DeclaredLocation, FileOptions, FileRequest, FileSet, FoundFiles, OtherColumns, Shape},
-    lake::{LakeField, LakeTable, LakeVersion},
+    lake::{LakeField, LakeHead, LakeTable},
 };
 
-use super::{prune, rest::RestTable, store::Tables};
+use super::{
+    prune,
+    rest::RestTable,
+    store::{Tables, respelled},
+};
 use crate::{
     File, OpenFile, Piece, ReadOptions,
     find::{LISTED_FILE_BYTES, SPLITS},
@@ -32,11 +36,11 @@ pub fn format_of(path: &str, options: &FileOptions) -> Option<&'static str> {
     given.or((!options.contains_key("format") && path.starts_with(CATALOG_SCHEME)).then_some("iceberg"))
 }
 
-/// `earlier` is what the statement has found of the same table. This blocks.
+/// `earlier` has the tables that the statement has named so far. This blocks.
 pub fn find(
     location: &DeclaredLocation,
     mut request: FileRequest,
-    earlier: Option<LakeVersion>,
+    earlier: &[LakeHead],
     pool_bytes: usize,
 ) -> Result<FoundFiles> {
     let [path] = &request.paths[..] else { bail!(Error::new(SqlState::SYNTAX_ERROR, "a table has one path")) };
@@ -46,12 +50,11 @@ pub fn find(
     if let Some(name) = request.options.keys().find(|name| !["time_zone", "coerce"].contains(&name.as_str())) {
         bail!(Error::new(SqlState::SYNTAX_ERROR, format!("option \"{name}\" not recognized")));
     }
-    let (store, moment) =
-        (Tables::new(location, pool_bytes / LISTED_FILE_BYTES)?, earlier.map_or(asked, Moment::Fixed));
+    let store = Tables::new(location, pool_bytes / LISTED_FILE_BYTES)?;
     let (folder, most_bytes) = (path.strip_suffix('/').unwrap_or(path), pool_bytes / LISTING_DIVISOR);
-    let Snapshot { version, columns, mut listed, mut table, .. } = match is_iceberg {
-        true => lake::iceberg::snapshot(&store, &metadata(&store, folder)?, &moment, most_bytes)?,
-        false => lake::delta::snapshot(&store, folder, &moment, most_bytes)?,
+    let (Snapshot { columns, mut listed, mut table, .. }, head) = match is_iceberg {
+        true => iceberg(&store, folder, (&asked, earlier), most_bytes)?,
+        false => delta(&store, folder, (&asked, earlier), most_bytes)?,
     };
     let shape = request.shape.map_or_else(|| own_shape(&columns), Ok)?;
     table.fields = matched(path, &columns, &shape)?;
@@ -81,7 +84,38 @@ pub fn find(
         estimated_rows: stats.rows,
         rotation: xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u16,
     };
-    Ok(FoundFiles { name, set: Arc::new(set), stats, table: Some((version, prune::pruned)) })
+    Ok(FoundFiles { name, set: Arc::new(set), stats, table: Some((head, prune::pruned)) })
+}
+
+/// Which state is asked for, and the tables that the statement has named before.
+type Asked<'a> = (&'a Moment, &'a [LakeHead]);
+
+/// With the table's head, unless the statement has that already, or names a state that cannot change.
+type Listed = (Snapshot, Option<LakeHead>);
+
+fn iceberg(store: &Tables, path: &str, (moment, earlier): Asked, most_bytes: usize) -> Result<Listed> {
+    let (mut metadata, mut head) = (metadata(store, path)?, None);
+    if !Metadata::is_file(path) {
+        let location = metadata.get("location")?;
+        let folder = location.as_str().filter(|_| store.declared.table_in_catalog(path).is_some()).unwrap_or(path);
+        let folder = respelled(folder.trim_end_matches('/'));
+        match earlier.iter().find(|it| it.folder == folder) {
+            Some(known) => metadata.go_back_to(&known.state)?,
+            None => head = Some(LakeHead { folder, state: metadata.head()? }),
+        }
+    }
+    Ok((lake::iceberg::snapshot(store, &metadata, moment, most_bytes)?, head))
+}
+
+fn delta(store: &Tables, path: &str, (moment, earlier): Asked, most_bytes: usize) -> Result<Listed> {
+    // One folder can have the logs of both formats.
+    let folder = format!("{path}/_delta_log");
+    let moment = match earlier.iter().find(|it| it.folder == folder) {
+        Some(known) if *moment == Moment::Current => &Moment::Number(known.state.parse()?),
+        _ => moment,
+    };
+    let (snapshot, version) = lake::delta::snapshot(store, path, moment, most_bytes)?;
+    Ok((snapshot, (*moment == Moment::Current).then(|| LakeHead { folder, state: version.to_string() })))
 }
 
 fn metadata(store: &Tables, path: &str) -> Result<Metadata> {

@@ -65,18 +65,31 @@ pub struct Conversion {
     to: TableColumn,
 }
 
+/// Fails unless an INSERT would take each of the `given` columns. A literal without a type is `Unknown`.
+pub fn check_types(given: &[TableColumn], columns: &[TableColumn]) -> model::Result<()> {
+    for (TableColumn { ty: from, not_null, .. }, to) in given.iter().zip(columns) {
+        // Nodes do not know the session's time zone.
+        let has_zone = |ty: Type| ty.scalar().unrounded() == Type::TimestampTz;
+        let fits = match from {
+            Type::Unknown => !(*not_null && has_zone(to.ty)),
+            _ if has_zone(*from) != has_zone(to.ty) => false,
+            _ => from.scalar() != Type::Text || to.ty.is_string() || from.is_array() && to.ty.scalar().is_string(),
+        };
+        if !fits {
+            let message = format!("column \"{}\" is of type {} but expression is of type {from}", to.name, to.ty);
+            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast it in the query."));
+        }
+    }
+    Ok(())
+}
+
+/// A text is read as the column's type, since literals come as texts.
 pub fn conversions(
     types: impl Iterator<Item = Type>,
     columns: &[TableColumn],
     is_new: bool,
 ) -> model::Result<Vec<Conversion>> {
     let conversion = |(from, to): (Type, &TableColumn)| {
-        // Nodes do not know the session's time zone.
-        let has_zone = |ty: Type| ty.scalar().unrounded() == Type::TimestampTz;
-        if has_zone(from) != has_zone(to.ty) {
-            let message = format!("column \"{}\" is of type {} but expression is of type {from}", to.name, to.ty);
-            return Err(Error::new(SqlState::DATATYPE_MISMATCH, message).with_hint("Cast it in the query."));
-        }
         let cast = (from != to.ty).then(|| Cast::new(from, to, &Default::default())).transpose()?;
         Ok(Conversion { cast, keeps_digits: is_new && from == Type::LongNumeric, to: to.clone() })
     };

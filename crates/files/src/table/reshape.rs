@@ -11,7 +11,7 @@ use arrow::{
 };
 use formats::columns;
 use model::{
-    Result, Type, Value,
+    Error, Result, Type, Value,
     lake::{FieldKind, LakeField},
 };
 
@@ -31,9 +31,14 @@ pub enum Member {
 }
 
 impl Reshape {
-    /// `stored` has the file's field ids.
-    pub fn new(stored: &DataType, field: &LakeField, uses_ids: bool) -> anyhow::Result<Self> {
-        let of = |stored: &Field, field| Self::new(stored.data_type(), field, uses_ids);
+    /// `stored` has the file's field ids. The `constants` of its partition supply the members that it lacks.
+    pub fn new(
+        stored: &DataType,
+        field: &LakeField,
+        uses_ids: bool,
+        constants: &[(i32, Value)],
+    ) -> anyhow::Result<Self> {
+        let of = |stored: &Field, field| Self::new(stored.data_type(), field, uses_ids, constants);
         Ok(match (stored, &field.kind) {
             (_, FieldKind::Plain(ty) | FieldKind::Nanoseconds(ty)) if !stored.is_nested() => Self::Plain(*ty),
             (DataType::List(stored), FieldKind::List(item)) => Self::List(Box::new(of(stored, item)?)),
@@ -49,7 +54,10 @@ impl Reshape {
                 for field in members {
                     let member = match position(stored, field, uses_ids) {
                         Some(at) => Member::Stored(at, of(&stored[at], field)?),
-                        None => Member::Default(field.sql_type().unwrap_or(Type::Text), field.default.clone()),
+                        None => Member::Default(
+                            field.sql_type().unwrap_or(Type::Text),
+                            missing(field, uses_ids, constants)?.clone(),
+                        ),
                     };
                     all.push((field.name.clone(), member));
                 }
@@ -92,6 +100,19 @@ impl Reshape {
             }
         })
     }
+}
+
+/// The value of a column or a member in a file that lacks it.
+pub fn missing<'a>(field: &'a LakeField, uses_ids: bool, constants: &'a [(i32, Value)]) -> anyhow::Result<&'a Value> {
+    // Without ids in its files, a table's ids are unique only among siblings, and no member has a constant.
+    let constant = |field: &LakeField| constants.iter().find(|it| uses_ids && it.0 == field.id).map(|it| &it.1);
+    if field.members().into_iter().filter_map(constant).any(|value| *value != Value::Null) {
+        bail!(Error::unsupported(format!(
+            "a file without the struct \"{}\" that its partition is taken from",
+            field.name
+        )));
+    }
+    Ok(constant(field).unwrap_or(&field.default))
 }
 
 /// In an Arrow type that `to_jsonb` prints as it would a value of `ty`.

@@ -79,7 +79,7 @@ fn gone(path: &str) -> anyhow::Error {
 }
 
 /// Hadoop's spellings of the two kinds of path.
-fn respelled(path: &str) -> String {
+pub fn respelled(path: &str) -> String {
     match path.split_once(':') {
         Some(("s3a" | "s3n", rest)) => format!("s3:{rest}"),
         Some(("file", rest)) if rest.starts_with("///") => rest[2..].into(),

@@ -8,7 +8,9 @@ use model::{
 use serde_json::Value as Json;
 
 use super::schema::Table;
-use crate::{Snapshot, Store, number_in, parse_json, parse_value, text_in, unsupported, uuid_text, vector};
+use crate::{
+    Snapshot, Store, number_in, optional_number, parse_json, parse_value, text_in, unsupported, uuid_text, vector,
+};
 
 /// Some writers pass a decimal's bounds through a double, which keeps this many digits.
 const EXACT_DIGITS: u8 = 15;
@@ -50,21 +52,27 @@ pub fn list(store: &dyn Store, folder: &str, table: &Table, add: &Json, found: &
         let value = partition_value(&add["partitionValues"], column);
         Ok((column.id, value.with_context(|| format!("the partition value of column \"{}\"", column.name))?))
     };
-    let mut file = DataFile {
+    let file = DataFile {
         rows: stats["numRecords"].as_u64(),
         constants: table.partition_columns.iter().map(constant).collect::<Result<_>>()?,
         deleted: deleted_rows(store, folder, &add["deletionVector"])?,
         ..DataFile::default()
     };
-    file.set_bounds(&Vec::from_iter(table.columns.iter().filter_map(|column| bounds(&stats, column))));
-    found.add(store.below(&resolved(folder, text_in(add, "path")?)?)?, number_in(add, "size")?.try_into()?, file)
+    let bounds = Vec::from_iter(table.columns.iter().filter_map(|column| bounds(&stats, column)));
+    found.add(
+        store.below(&resolved(folder, text_in(add, "path")?)?)?,
+        number_in(add, "size")?.try_into()?,
+        file,
+        &bounds,
+    )
 }
 
 fn partition_value(values: &Json, column: &LakeField) -> Result<Value> {
     let (FieldKind::Plain(ty), name) = (&column.kind, &column.stored_names[0]) else { bail!("it is of no plain type") };
     let in_any_case =
         || values.as_object()?.iter().find(|it| it.0.to_lowercase() == name.to_lowercase()).map(|it| it.1);
-    match values.get(name).or_else(in_any_case).and_then(Json::as_str) {
+    let value = values.get(name).or_else(in_any_case).filter(|it| !it.is_null());
+    match value.map(|it| it.as_str().context("it is no string")).transpose()? {
         None | Some("") => Ok(Value::Null),
         // Writers escape bytes in different ways, and nothing says which.
         Some(_) if *ty == Type::Bytea => unsupported("a Delta Lake table that is partitioned by a binary column"),
@@ -124,7 +132,7 @@ fn deleted_rows(store: &dyn Store, folder: &str, descriptor: &Json) -> Result<De
         other => return unsupported(format!("a deletion vector of storage type \"{other}\"")),
     };
     // A file's first byte is its version.
-    let offset = descriptor["offset"].as_u64().unwrap_or(0).max(1);
+    let offset = u64::try_from(optional_number(&descriptor["offset"], "offset")?.unwrap_or(0))?.max(1);
     Ok(DeletedRows::Vector { path: store.below(&path)?, offset, bytes: bytes + vector::FRAME_BYTES, rows })
 }
 

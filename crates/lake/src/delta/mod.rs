@@ -11,7 +11,6 @@ use std::collections::HashSet;
 use add::FileAction;
 use anyhow::{Context, Result};
 use log::Segment;
-use model::lake::LakeVersion;
 use schema::Table;
 use serde_json::Value as Json;
 
@@ -22,18 +21,17 @@ const ADD: [&str; 5] = ["path", "partitionValues", "size", "stats", "deletionVec
 const METADATA: [&str; 4] = ["format", "schemaString", "partitionColumns", "configuration"];
 const PROTOCOL: [&str; 2] = ["minReaderVersion", "readerFeatures"];
 
-/// The listing may take `most_bytes`.
-pub fn snapshot(store: &dyn Store, folder: &str, moment: &Moment, most_bytes: usize) -> Result<Snapshot> {
+/// With the number of its version. The listing may take `most_bytes`.
+pub fn snapshot(store: &dyn Store, folder: &str, moment: &Moment, most_bytes: usize) -> Result<(Snapshot, i64)> {
     let wanted = match moment {
         Moment::Current => None,
         Moment::Number(version) => Some(*version),
-        Moment::Fixed(version) => version.snapshot,
         Moment::Named(_) | Moment::Time(_) => {
             return unsupported("choosing a Delta version by anything but its number");
         }
     };
     let Segment { version, checkpoint, mut commits } = Segment::find(store, folder, wanted)?;
-    let found = Snapshot::new(LakeVersion { snapshot: Some(version), schema: version }, most_bytes);
+    let found = Snapshot::new(most_bytes);
     let (protocol, metadata, decided, added, adds, sidecars) = Default::default();
     let mut replay = Replay { folder, found, protocol, metadata, decided, added, adds, sidecars };
 
@@ -52,6 +50,7 @@ pub fn snapshot(store: &dyn Store, folder: &str, moment: &Moment, most_bytes: us
     let (protocol, metadata) =
         replay.protocol.take().zip(replay.metadata.take()).context("the log defines no table")?;
     let table = Table::parse(&protocol, &metadata)?;
+    (replay.found.columns, replay.found.table.uses_ids) = (table.columns.clone(), table.uses_ids);
     for add in std::mem::take(&mut replay.adds) {
         add::list(store, folder, &table, &parse_json(add.as_bytes())?, &mut replay.found)?;
     }
@@ -66,8 +65,7 @@ pub fn snapshot(store: &dyn Store, folder: &str, moment: &Moment, most_bytes: us
         };
         store.parquet_values(path, "add", &ADD, each).with_context(|| unread(path))?;
     }
-    (replay.found.columns, replay.found.table.uses_ids) = (table.columns, table.uses_ids);
-    Ok(replay.found)
+    Ok((replay.found, version))
 }
 
 struct Replay<'a> {

@@ -340,12 +340,12 @@ fn listed([path, length]: [Datum; 2], numbers: [i64; NUMBERS.len()], summaries: 
     )
 }
 
-/// A record of an older list, which may be of version 1, or have the names that Iceberg once used.
+/// A record of an older list, which may be of version 1.
 fn copied(old: Part) -> Result<Datum> {
     super::manifests::check_not_encrypted(old)?;
     let mut numbers = [0; NUMBERS.len()];
     for (number, (_, name, _)) in numbers.iter_mut().zip(NUMBERS) {
-        let found = old.get(name).as_number().or_else(|| old.get(&name.replace("_files", "_data_files")).as_number());
+        let found = old.get(name).as_number();
         let since_version_2 = (name == "content" || name.ends_with("sequence_number")).then_some(0);
         *number = found.or(since_version_2).with_context(|| format!("a manifest has no {name}"))?;
     }

@@ -35,7 +35,7 @@ pub fn each_record(file: &[u8], mut each: impl FnMut(Part) -> Result<()>) -> Res
         (count < 0).then(|| number(&mut rest)).transpose()?;
         for _ in 0..count.unsigned_abs() {
             match (sized(&mut rest)?, sized(&mut rest)?) {
-                (b"avro.schema", text) => schema = Some(crate::parse_json(text).map(|_| text)?),
+                (b"avro.schema", text) => schema = Some(crate::parse_json(text)?),
                 (b"avro.codec", name) => {
                     let name = String::from_utf8_lossy(name);
                     codec =
@@ -45,7 +45,9 @@ pub fn each_record(file: &[u8], mut each: impl FnMut(Part) -> Result<()>) -> Res
             }
         }
     }
-    let schema = Schema::parse_str(str::from_utf8(schema.context(DAMAGED)?)?).map_err(damaged)?;
+    let mut schema = schema.context(DAMAGED)?;
+    name_by_id(&mut schema);
+    let schema = Schema::parse(schema).map_err(damaged)?;
     ensure!(takes_bytes(&schema, &mut Vec::new()), "its schema is not that of a manifest");
     let marker = rest.split_off(..MARKER_BYTES).context(DAMAGED)?;
     let reader = GenericDatumReader::builder(&schema).build().map_err(damaged)?;
@@ -66,6 +68,27 @@ pub fn each_record(file: &[u8], mut each: impl FnMut(Part) -> Result<()>) -> Res
         ensure!(source.rest.is_empty(), DAMAGED);
     }
     Ok(())
+}
+
+/// The format fixes the ids of fields, and not their names. So each gets the name by which we ask for it.
+fn name_by_id(schema: &mut serde_json::Value) {
+    #[rustfmt::skip]
+    const NAMES: [(i64, &str); 30] = [
+        (0, "status"), (2, "data_file"), (3, "sequence_number"), (100, "file_path"), (101, "file_format"), (102, "partition"),
+        (103, "record_count"), (104, "file_size_in_bytes"), (110, "null_value_counts"), (125, "lower_bounds"),
+        (128, "upper_bounds"), (131, "key_metadata"), (134, "content"), (135, "equality_ids"), (143, "referenced_data_file"),
+        (144, "content_offset"), (145, "content_size_in_bytes"), (500, "manifest_path"), (501, "manifest_length"),
+        (502, "partition_spec_id"), (504, "added_files_count"), (505, "existing_files_count"), (506, "deleted_files_count"),
+        (507, "partitions"), (512, "added_rows_count"), (513, "existing_rows_count"), (514, "deleted_rows_count"),
+        (515, "sequence_number"), (517, "content"), (519, "key_metadata"),
+    ];
+    for field in schema.get_mut("fields").and_then(|it| it.as_array_mut()).into_iter().flatten() {
+        let Some(&(_, name)) = NAMES.iter().find(|it| field["field-id"] == it.0) else { continue };
+        field["name"] = name.into();
+        if name == "data_file" {
+            name_by_id(&mut field["type"]);
+        }
+    }
 }
 
 /// Without its causes, which would make a damaged file look like a store's failure.

@@ -9,8 +9,16 @@ use super::{Metadata, NextSnapshot, Target};
 const LOGGED_FILES: usize = 100;
 
 impl Metadata {
-    pub fn has_snapshot(&self, id: i64) -> Result<bool> {
-        Ok(self.last_in("snapshots", |it| it["snapshot-id"] == id)?.is_some())
+    /// Whether the table has taken a try at a commit. None if the snapshots that would tell have expired.
+    pub fn has_taken(&self, NextSnapshot { json: tried, .. }: &NextSnapshot) -> Result<Option<bool>> {
+        let (id, sequence) = (&tried["snapshot-id"], &tried["sequence-number"]);
+        if self.last_in("snapshots", |it| it["snapshot-id"] == *id || it["parent-snapshot-id"] == *id)?.is_some() {
+            return Ok(Some(true));
+        }
+        // No two snapshots of a table have the same sequence number.
+        let is_lost = self.get("last-sequence-number")?.as_i64() < sequence.as_i64()
+            || self.last_in("snapshots", |it| it["sequence-number"] == *sequence)?.is_some();
+        Ok(is_lost.then_some(false))
     }
 
     /// The text of the next file. All that an append does not change stays as it is written. `own_path` is None for a new table.

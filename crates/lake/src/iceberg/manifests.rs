@@ -31,7 +31,7 @@ const PATH_FIELD: i64 = 2_147_483_546;
 /// The listing may take `most_bytes`.
 pub fn snapshot(store: &dyn Store, metadata: &Metadata, moment: &Moment, most_bytes: usize) -> Result<Snapshot> {
     let version = metadata.version(moment)?;
-    let mut found = Snapshot::new(version, most_bytes);
+    let mut found = Snapshot::new(most_bytes);
     (found.columns, found.table.uses_ids) = (metadata.columns(version.schema)?, true);
     let Some(id) = version.snapshot else { return Ok(found) };
 
@@ -72,15 +72,46 @@ pub(super) fn each_manifest(
         Some(path) => path,
     };
     let Some(list) = store.read(path)? else { return missing(format!("{path} does not exist")) };
-    // Avro has no mark at its end, and most lists are one block. Not all writers keep their totals exact.
-    let mut seems_cut = snapshot["summary"]["total-records"].as_str().is_some_and(|rows| rows != "0");
+    let mut listed = [Totals::NONE; 2];
     let each = |record: Part| {
-        seems_cut = false;
+        listed[usize::from(has_deletes(record))].add(record);
         each(record)
     };
     avro::each_record(&list, each).with_context(|| format!("cannot read {path}"))?;
-    ensure!(!seems_cut, "{path} lists no manifest, although its snapshot has rows");
+    // Avro has no mark at its end, so only the snapshot's summary shows that a list was cut between two blocks.
+    let total = |name: &str| snapshot["summary"][format!("total-{name}")].as_str()?.parse::<i64>().ok();
+    let deleted_rows = total("position-deletes").zip(total("equality-deletes")).map(|it| it.0.saturating_add(it.1));
+    let summarized = [Totals([total("data-files"), total("records")]), Totals([total("delete-files"), deleted_rows])];
+    ensure!(
+        !listed.iter().zip(&summarized).any(|(listed, summarized)| listed.fall_short_of(summarized)),
+        "{path} lists fewer files and rows than the summary of its snapshot"
+    );
     Ok(())
+}
+
+/// How many live files some manifests have, and how many rows those have, as far as that is told.
+#[derive(Clone, Copy)]
+struct Totals([Option<i64>; 2]);
+
+impl Totals {
+    const NONE: Self = Self([Some(0); 2]);
+
+    fn add(&mut self, manifest: Part) {
+        for (total, unit) in self.0.iter_mut().zip(["files", "rows"]) {
+            let count = |kind| manifest.get(&format!("{kind}_{unit}_count")).as_number();
+            *total = [count("added"), count("existing")].into_iter().fold(*total, |sum, it| sum?.checked_add(it?));
+        }
+    }
+
+    /// Not all writers keep both totals exact, so one that is short is not enough if the other is known.
+    fn fall_short_of(&self, other: &Self) -> bool {
+        let are_short = self.0.iter().zip(other.0).filter_map(|(own, other)| Some((*own)? < other?));
+        are_short.reduce(|one, other| one && other).unwrap_or(false)
+    }
+}
+
+fn has_deletes(manifest: Part) -> bool {
+    manifest.get("content").as_number().unwrap_or(DATA) != DATA
 }
 
 struct Manifest {
@@ -101,7 +132,7 @@ impl Manifest {
             bytes: record.count("manifest_length")?,
             spec: record.number("partition_spec_id")?,
             sequence: record.get("sequence_number").as_number().unwrap_or(0),
-            has_deletes: record.get("content").as_number().unwrap_or(DATA) != DATA,
+            has_deletes: has_deletes(record),
         };
         Ok((!is_none("added_files_count") || !is_none("existing_files_count")).then_some(manifest))
     }
@@ -109,6 +140,10 @@ impl Manifest {
 
 pub(super) fn check_not_encrypted(record: Part) -> Result<()> {
     if record.get("key_metadata").is_null() { Ok(()) } else { unsupported("an encrypted Iceberg table") }
+}
+
+fn plain_type(field: &LakeField) -> Option<(i64, Type)> {
+    if let FieldKind::Plain(ty) = field.kind { Some((field.id.into(), ty)) } else { None }
 }
 
 /// A spec's id and a tuple of values, encoded.
@@ -123,6 +158,8 @@ struct Lister<'a> {
     found: Snapshot,
     /// Those of the plain columns, by id.
     types: BTreeMap<i64, Type>,
+    /// Those of the plain members of structs. They too can be the source of a partition.
+    member_types: BTreeMap<i64, Type>,
     /// Read when the first equality delete needs them.
     all_schemas: Vec<Vec<LakeField>>,
     /// By the data file's path, with their sequence numbers.
@@ -136,14 +173,15 @@ struct Lister<'a> {
 
 impl<'a> Lister<'a> {
     fn new(store: &'a dyn Store, metadata: &'a Metadata, found: Snapshot) -> Self {
-        let plain = |it: &LakeField| if let FieldKind::Plain(ty) = it.kind { Some((it.id.into(), ty)) } else { None };
-        let types = found.columns.iter().filter_map(plain).collect();
+        let types = found.columns.iter().filter_map(plain_type).collect();
+        let member_types = found.columns.iter().flat_map(LakeField::members).filter_map(plain_type).collect();
         let (all_schemas, vectors, positions_of_file, positions_of_partition, equalities) = Default::default();
         Self {
             store,
             metadata,
             found,
             types,
+            member_types,
             all_schemas,
             vectors,
             positions_of_file,
@@ -176,7 +214,8 @@ impl<'a> Lister<'a> {
             (DATA, "PARQUET") => {
                 let data = self.described(file, spec, &tuple)?;
                 let data = self.with_deletes(data, file.text("file_path")?, partition, stored.sequence);
-                self.found.add(stored.path, stored.bytes, data)
+                let bounds = self.bounds(file);
+                self.found.add(stored.path, stored.bytes, data, &bounds)
             }
             (POSITION_DELETES, "PUFFIN") => self.add_vector(file, stored),
             (POSITION_DELETES, "PARQUET") => {
@@ -234,11 +273,12 @@ impl<'a> Lister<'a> {
         Ok(())
     }
 
-    /// What the entry says of the file's values.
+    /// What the file's partition says of its values.
     fn described(&self, file: Part, spec: &[PartitionField], tuple: &[Value]) -> Result<DataFile> {
         let mut data = DataFile { rows: Some(file.count("record_count")?), ..DataFile::default() };
         for (PartitionField { source, transform }, value) in spec.iter().zip(tuple) {
-            let Some((field, &ty)) = source.and_then(|id| Some((id, self.types.get(&id.into())?))) else { continue };
+            let type_of = |id: i32| self.types.get(&id.into()).or(self.member_types.get(&id.into()));
+            let Some((field, &ty)) = source.and_then(|id| Some((id, type_of(id)?))) else { continue };
             match (*transform, value) {
                 (Transform::Identity, _) => data.constants.push((field, values::typed(value, ty)?)),
                 (Transform::Bucket(count), &Value::Int(number)) => {
@@ -247,6 +287,10 @@ impl<'a> Lister<'a> {
                 _ => {}
             }
         }
+        Ok(data)
+    }
+
+    fn bounds(&self, file: Part) -> Vec<FieldBounds> {
         let [nulls, lowest, highest] = ["null_value_counts", "lower_bounds", "upper_bounds"]
             .map(|name| BTreeMap::from_iter(file.get(name).by_id()));
         let bounds = |(id, &ty): (&i64, &Type)| {
@@ -255,8 +299,7 @@ impl<'a> Lister<'a> {
             let range = bound(&lowest).zip(bound(&highest)).filter(|(lowest, highest)| lowest <= highest);
             (nulls.is_some() || range.is_some()).then_some(FieldBounds { field: *id as i32, nulls, range })
         };
-        data.set_bounds(&Vec::from_iter(self.types.iter().filter_map(bounds)));
-        Ok(data)
+        self.types.iter().filter_map(bounds).collect()
     }
 
     /// Positions also delete rows of their own commit, and keys only those of earlier ones. A vector has all positions.

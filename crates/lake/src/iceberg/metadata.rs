@@ -1,16 +1,16 @@
 //! A table's metadata file, and how the current one is found in a folder.
 
-use std::{collections::BTreeMap, io::Read};
-
-use anyhow::{Context, Result, bail};
-use model::{
-    Error, SqlState,
-    lake::{LakeField, LakeVersion},
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::Read,
 };
+
+use anyhow::{Context, Result, bail, ensure};
+use model::{Error, SqlState, lake::LakeField};
 use serde_json::{Value as Json, value::RawValue};
 
 use super::schema::{self, PartitionField};
-use crate::{Moment, Store, items, missing, number_in, parse_json, unsupported};
+use crate::{Moment, Store, items, missing, number_in, optional_number, parse_json, unsupported};
 
 const NEWEST_FORMAT: i64 = 3;
 
@@ -20,8 +20,17 @@ pub struct Metadata {
     pub(super) members: BTreeMap<String, Box<RawValue>>,
 }
 
+/// The members that say which state a branch, a tag or a time means.
+const HEAD: [&str; 4] = ["current-snapshot-id", "current-schema-id", "refs", "snapshot-log"];
+
+pub(super) struct Version {
+    /// None if the table has never had rows.
+    pub snapshot: Option<i64>,
+    pub schema: i64,
+}
+
 /// What the name of a metadata file tells.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Numbered {
     /// `v3.metadata.json`. Whoever makes that file has committed.
     InFolder(u64),
@@ -43,7 +52,7 @@ impl Metadata {
     pub fn at(store: &dyn Store, path: &str) -> Result<Self> {
         match Self::is_file(path) {
             true => Self::read(store, path),
-            false if let Some((file, _)) = Self::newest_in(store, path)? => Self::read(store, &file),
+            false if let Some((newest, ..)) = Self::newest_in(store, path)? => Ok(newest),
             false => missing(format!("{path} is no Iceberg table: it has no metadata/*.metadata.json")),
         }
     }
@@ -52,35 +61,69 @@ impl Metadata {
         path.trim_end_matches(".gz").ends_with(".metadata.json")
     }
 
-    pub fn read(store: &dyn Store, path: &str) -> Result<Self> {
-        let Some(bytes) = store.read(path)? else { return missing(format!("{path} does not exist")) };
-        let parsed =
-            if bytes.starts_with(&[0x1f, 0x8b]) { Self::parse(&unzipped(&bytes)?) } else { Self::parse(&bytes) };
-        parsed.with_context(|| format!("cannot read {path}"))
+    fn read(store: &dyn Store, path: &str) -> Result<Self> {
+        Self::read_if_any(store, path)?.map_or_else(|| missing(format!("{path} does not exist")), Ok)
     }
 
-    /// The path of the file with the highest number. It fails if the names leave any doubt.
-    pub fn newest_in(store: &dyn Store, folder: &str) -> Result<Option<(String, Numbered)>> {
-        let names = store.names(&format!("{folder}/metadata"), "")?;
-        let files = Vec::from_iter(names.iter().filter(|name| Self::is_file(name)).map(|name| (name, numbered(name))));
-        let number = |it: Option<Numbered>| it.map(|(Numbered::InFolder(it) | Numbered::InCatalog(it))| it);
-        let Some(&(name, newest)) = files.iter().max_by_key(|it| number(it.1)) else { return Ok(None) };
-        let count = |wanted| files.iter().filter(|it| it.1 == wanted).count();
-        let kind = |it: Option<Numbered>| it.as_ref().map(std::mem::discriminant);
-        // Two first files are two tables, of which the dropped one may have the higher numbers.
-        let is_clear = count(newest) == 1
-            && count(Some(Numbered::InCatalog(0))) <= 1
-            && files.iter().all(|it| kind(it.1) == kind(newest));
-        match newest.filter(|_| is_clear) {
-            Some(newest) => Ok(Some((format!("{folder}/metadata/{name}"), newest))),
-            None => bail!(Error::new(
-                SqlState::NOT_IN_PREREQUISITE_STATE,
-                format!(
-                    "the names in {folder}/metadata do not show which file is current\nName the metadata file, or read \
-                     the table through its catalog."
-                )
-            )),
+    fn read_if_any(store: &dyn Store, path: &str) -> Result<Option<Self>> {
+        let Some(bytes) = store.read(path)? else { return Ok(None) };
+        let parsed =
+            if bytes.starts_with(&[0x1f, 0x8b]) { Self::parse(&unzipped(&bytes)?) } else { Self::parse(&bytes) };
+        parsed.map(Some).with_context(|| format!("cannot read {path}"))
+    }
+
+    /// The file with the highest number, and its path. It fails if the folder leaves any doubt.
+    pub fn newest_in(store: &dyn Store, folder: &str) -> Result<Option<(Self, String, Numbered)>> {
+        let (names, path) =
+            (store.names(&format!("{folder}/metadata"), "")?, |name| format!("{folder}/metadata/{name}"));
+        let unclear = |why: &str| {
+            let message =
+                format!("{folder}/metadata {why}\nName the metadata file, or read the table through its catalog.");
+            Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        };
+        let mut by_number = BTreeMap::<_, Vec<_>>::new();
+        names
+            .iter()
+            .filter(|name| Self::is_file(name))
+            .for_each(|name| by_number.entry(numbered(name)).or_default().push(name));
+        let Some((newest, last)) = by_number.pop_last() else { return Ok(None) };
+        let kind = |it: &Option<Numbered>| it.as_ref().map(std::mem::discriminant);
+        let (Some(number), [name], true) = (newest, &last[..], by_number.keys().all(|it| kind(it) == kind(&newest)))
+        else {
+            bail!(unclear("has names that do not show which file is current"));
+        };
+        let metadata = Self::read(store, &path(name))?;
+
+        // A table that a catalog has dropped may leave its files, with higher numbers than its successor's. The files of each
+        // table have consecutive numbers, so the other table has the lowest one, or shares a number.
+        if let Numbered::InCatalog(_) = number {
+            let (log, uuid) = (metadata.get("metadata-log")?, metadata.get("table-uuid")?);
+            let own = items(&log).iter().filter_map(|it| it["metadata-file"].as_str()?.rsplit('/').next());
+            let own = BTreeSet::from_iter(own);
+            let suspects = by_number.values().enumerate().filter(|(at, names)| *at == 0 || names.len() > 1);
+            for name in suspects.flat_map(|it| it.1).filter(|name| !own.contains(name.as_str())) {
+                // Early files of version 1 have none.
+                let other = Self::read_if_any(store, &path(name))?.map_or(Ok(Json::Null), |it| it.get("table-uuid"))?;
+                ensure!(other == uuid || other.is_null(), unclear("has the files of two tables"));
+            }
+            let firsts = by_number.get(&Some(Numbered::InCatalog(0))).map_or(0, Vec::len);
+            ensure!(firsts <= 1, unclear("has the files of two tables"));
         }
+        Ok(Some((metadata, path(name), number)))
+    }
+
+    /// What `go_back_to` takes.
+    pub fn head(&self) -> Result<String> {
+        Ok(serde_json::to_string(&HEAD.map(|name| self.members.get(name)))?)
+    }
+
+    /// Makes every branch, tag and time mean what it did in an earlier file of the same table.
+    pub fn go_back_to(&mut self, head: &str) -> Result<()> {
+        for (name, member) in HEAD.into_iter().zip(serde_json::from_str::<Vec<Option<Box<RawValue>>>>(head)?) {
+            self.members.remove(name);
+            self.members.extend(member.map(|member| (name.into(), member)));
+        }
+        Ok(())
     }
 
     /// Null if it has no such member.
@@ -110,32 +153,38 @@ impl Metadata {
     }
 
     /// A branch is read with the table's schema, and any other snapshot with the one that it was made with.
-    pub(super) fn version(&self, moment: &Moment) -> Result<LakeVersion> {
-        let schema = self.get("current-schema-id")?.as_i64().or(self.get("schema")?["schema-id"].as_i64()).unwrap_or(0);
+    pub(super) fn version(&self, moment: &Moment) -> Result<Version> {
+        let schema_in = |json: &Json| optional_number(json, "schema id");
+        let schema =
+            schema_in(&self.get("current-schema-id")?)?.or(schema_in(&self.get("schema")?["schema-id"])?).unwrap_or(0);
         let as_made = |id| {
-            let schema = self.snapshot(id)?["schema-id"].as_i64().unwrap_or(schema);
-            Ok(LakeVersion { snapshot: Some(id), schema })
+            let schema = schema_in(&self.snapshot(id)?["schema-id"])?.unwrap_or(schema);
+            Ok(Version { snapshot: Some(id), schema })
         };
         match moment {
-            Moment::Fixed(version) => Ok(*version),
             Moment::Current => {
-                Ok(LakeVersion { snapshot: self.get("current-snapshot-id")?.as_i64().filter(|&id| id != -1), schema })
+                let id_in =
+                    |json: &Json| Ok::<_, anyhow::Error>(optional_number(json, "snapshot id")?.filter(|&id| id != -1));
+                let current = id_in(&self.get("current-snapshot-id")?)?;
+                let main = id_in(&self.get("refs")?["main"]["snapshot-id"])?;
+                ensure!(
+                    current.zip(main).is_none_or(|it| it.0 == it.1),
+                    "the table's current snapshot is not that of its main branch"
+                );
+                Ok(Version { snapshot: current.or(main), schema })
             }
             Moment::Number(id) => as_made(*id),
             Moment::Named(name) => match &self.get("refs")?[name] {
                 Json::Null if name == "main" => self.version(&Moment::Current),
                 Json::Null => Err(gone(format!("the table has no branch or tag \"{name}\""))),
                 named if named["type"] == "tag" => as_made(number_in(named, "snapshot-id")?),
-                named => Ok(LakeVersion { snapshot: Some(number_in(named, "snapshot-id")?), schema }),
+                named => Ok(Version { snapshot: Some(number_in(named, "snapshot-id")?), schema }),
             },
             Moment::Time(micros) => {
-                let is_by_then =
-                    |it: &Json| it["timestamp-ms"].as_i64().is_some_and(|ms| ms <= micros.div_euclid(1000));
+                let is_by_then = |it: &Json| it["timestamp-ms"].as_i64().is_none_or(|ms| ms <= micros.div_euclid(1000));
                 let entry = self.last_in("snapshot-log", is_by_then)?;
-                as_made(number_in(
-                    &entry.ok_or_else(|| gone("the table has no snapshot that old".into()))?,
-                    "snapshot-id",
-                )?)
+                let entry = entry.ok_or_else(|| gone("the table has no snapshot that old".into()))?;
+                number_in(&entry, "timestamp-ms").and_then(|_| as_made(number_in(&entry, "snapshot-id")?))
             }
         }
     }

@@ -140,12 +140,28 @@ impl<'a> StatementBinder<'a> {
         // Parquet has decimals only of one scale.
         self.queries.environment.decimals =
             !options.get("format").map_or_else(is_named_csv, |it| it.eq_ignore_ascii_case("csv"));
-        let Statement::Query { query, columns } = self.statement(query)? else {
+        let (statement, outputs) = match query {
+            Syntax::Query(query) => {
+                let rows = self.queries.query(query)?;
+                let untyped = |(_, it): &(_, model::Expr)| match it {
+                    model::Expr::Literal(value, model::Type::Unknown) => Some(*value != model::Value::Null),
+                    _ => None,
+                };
+                let outputs = Vec::from_iter(rows.outputs.iter().map(untyped));
+                (self.queries.answer_with(rows)?, outputs)
+            }
+            other => (self.statement(other)?, Vec::new()),
+        };
+        let Statement::Query { query, columns } = statement else {
             return Err(Error::unsupported("drawing from a sequence in a COPY to files"));
         };
         check_unique(columns.iter().map(|(name, _)| name))?;
         refuse(&[(columns.is_empty(), "COPY of no columns to a file")])?;
-        let columns = columns.into_iter().map(|(name, ty)| TableColumn { name, ty, not_null: false }).collect();
+        let column = |(at, (name, ty))| match outputs.get(at) {
+            Some(&Some(not_null)) => TableColumn { name, ty: model::Type::Unknown, not_null },
+            _ => TableColumn { name, ty, not_null: false },
+        };
+        let columns = columns.into_iter().enumerate().map(column).collect();
         Ok(Statement::Export { query, columns, path: path.into(), options: options.clone() })
     }
 }

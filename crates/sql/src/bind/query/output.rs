@@ -16,7 +16,11 @@ impl QueryBinder<'_> {
 
     /// A query as a whole statement.
     pub fn answer(&mut self, query: &ast::Query) -> Result<Statement> {
-        let mut rows = self.query(query)?;
+        let rows = self.query(query)?;
+        self.answer_with(rows)
+    }
+
+    pub fn answer_with(&mut self, mut rows: Rows) -> Result<Statement> {
         let scales = rows.outputs.iter().map(|(_, output)| self.scale_of(output)).collect_vec();
         let (shown, order) =
             (rows.order.shown_keys().iter().map(|key| key.column).collect_vec(), rows.order.breaking_ties_of(&[]));
