@@ -206,3 +206,16 @@ async fn what_was_prepared_behind_an_error_in_a_batch_does_not_exist() {
     let messages = [execute("second", &row(1, 1)), execute("third", &row(1, 1)), framed(SYNC)].concat();
     assert_eq!(converse(&mut raw, &messages).await.join(" "), "2 n CINSERT 0 1 E26000 ZE");
 }
+
+#[tokio::test]
+async fn a_parse_that_fails_does_not_fail_the_statements_before_it() {
+    let cluster = Cluster::start(1).await;
+    let mut client = RawClient::connect(&cluster).await;
+    client.ask(&[b"QBEGIN; CREATE TABLE t (n int)\0"]).await;
+    // The second has a parameter of the type date.
+    let [as_integer, as_date]: [&[u8]; 2] =
+        [b"P\0INSERT INTO t VALUES ($1)\0\0\0", b"P\0INSERT INTO t VALUES ($1)\0\0\x01\0\0\x04\x3a"];
+    let bind: &[u8] = b"B\0\0\0\0\0\x01\0\0\0\x017\0\0";
+    client.send_together(&[as_integer, bind, EXECUTE, bind, EXECUTE, as_date, bind, EXECUTE, SYNC]).await;
+    assert_eq!(client.ask(&[]).await, "1 2 C:INSERT 0 1 2 C:INSERT 0 1 E:42804 Z:E");
+}

@@ -381,3 +381,16 @@ async fn a_partitions_own_policy_keeps_its_type() {
     assert_eq!(client.state("DROP TYPE e").await, "2BP01");
     client.run("DROP SCHEMA s CASCADE").await;
 }
+
+#[tokio::test]
+async fn a_column_of_a_detached_partition_is_not_dropped_under_a_new_view() {
+    let cluster = Cluster::start(1).await;
+    let (one, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    one.run("CREATE TABLE parent (k int, a int) PARTITION BY LIST (k); CREATE TABLE t PARTITION OF parent FOR VALUES IN (1)").await;
+    for change in ["DROP a", "ALTER a TYPE text"] {
+        other.run(&format!("BEGIN; ALTER TABLE parent DETACH PARTITION t; ALTER TABLE t {change}")).await;
+        one.run("CREATE VIEW v AS SELECT a + 1 FROM t").await;
+        assert_eq!(other.state("COMMIT").await, "40001");
+        one.run("TABLE v; DROP VIEW v").await;
+    }
+}

@@ -31,6 +31,7 @@ mod derived;
 mod dumps_of_ours;
 mod durability;
 mod early_filters;
+mod equalities;
 mod faults;
 mod few_descriptors;
 mod files;

@@ -3,7 +3,10 @@
 use futures::future::join_all;
 use nix::sys::signal::Signal;
 
-use crate::harness::{Cluster, eventually};
+use crate::{
+    harness::{Cluster, eventually},
+    raw_client::{BIND, EXECUTE, RawClient, SYNC},
+};
 
 const SERIALIZABLE: &str = "BEGIN ISOLATION LEVEL SERIALIZABLE";
 
@@ -62,6 +65,69 @@ async fn a_writer_fails_if_what_it_has_read_has_changed() {
     assert_eq!(one.row("SHOW transaction_isolation").await, "repeatable read");
     assert_eq!(one.state("SELECT * FROM t; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE").await, "25001");
     assert_eq!(other.state("BEGIN READ ONLY; SELECT * FROM t FOR UPDATE").await, "25006");
+}
+
+#[tokio::test]
+async fn a_writer_fails_if_a_definition_that_it_has_read_has_changed() {
+    let cluster = Cluster::start(3).await;
+    let (one, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    let make = "DROP SCHEMA IF EXISTS s CASCADE; CREATE SCHEMA s; CREATE TABLE s.log (k int DEFAULT 1); CREATE TABLE s.t AS SELECT 1 AS k;
+        CREATE FUNCTION s.f() RETURNS int RETURN 1; CREATE VIEW s.inner_view AS SELECT s.f() AS k; CREATE VIEW s.v AS TABLE s.inner_view";
+    let (new_table, tables) = ("CREATE TABLE s.new (k int)", "SELECT count(*) FROM information_schema.tables");
+    // What it reads, what another commits meanwhile, and whether it fails.
+    let cases = [
+        ("TABLE s.v", "CREATE OR REPLACE VIEW s.inner_view AS SELECT 2 AS k", true),
+        ("TABLE s.v", "CREATE OR REPLACE FUNCTION s.f() RETURNS int RETURN 2", true),
+        ("TABLE s.v", "DROP VIEW s.v", true),
+        ("TABLE s.v", new_table, false),
+        ("SELECT 1", "ALTER TABLE s.log ALTER k SET DEFAULT 2", true),
+        (tables, new_table, true),
+        (tables, "DROP TABLE s.t", true),
+        ("SELECT to_regclass('s.new')", new_table, true),
+        (tables, "CREATE TEMP TABLE own AS SELECT 1; INSERT INTO s.t VALUES (1); DELETE FROM s.t", false),
+        (tables, "TRUNCATE s.t", false),
+    ];
+    for (read, meanwhile, fails) in cases {
+        one.run(make).await;
+        one.run(&format!("{SERIALIZABLE}; {read}; INSERT INTO s.log DEFAULT VALUES")).await;
+        other.run(meanwhile).await;
+        let state = one.simple_query("COMMIT").await.err().map(|error| error.code().unwrap().code().to_owned());
+        assert_eq!(state.as_deref(), fails.then_some("40001"), "{read}; {meanwhile}");
+    }
+    one.run(&format!("{SERIALIZABLE}; TABLE shardline.tables")).await;
+    assert_eq!(one.state("INSERT INTO s.log VALUES (1)").await, "0A000");
+}
+
+#[tokio::test]
+async fn the_first_statement_of_a_pipeline_locks_for_those_that_follow() {
+    let cluster = Cluster::start(1).await;
+    let (mut client, other) = (RawClient::connect(&cluster).await, cluster.connect(1).await);
+    other.run("CREATE TABLE t AS SELECT 1 AS k; CREATE TABLE log (k int)").await;
+    let (lock, write) = (b"P\0SELECT k FROM t FOR UPDATE\0\0\0", b"P\0INSERT INTO log VALUES (1)\0\0\0");
+    for (rest, replies) in [(&[write, BIND, EXECUTE, SYNC][..], "1 2 E:40001 Z:I"), (&[SYNC], "Z:I")] {
+        client.send_together(&[lock, BIND, EXECUTE, b"H"]).await;
+        while client.reply().await.unwrap().0 != b'C' {}
+        other.run("UPDATE t SET k = k + 1").await;
+        assert_eq!(client.ask(rest).await, replies);
+    }
+}
+
+#[tokio::test]
+async fn the_arguments_of_execute_are_read_in_the_transaction_of_its_statement() {
+    let cluster = Cluster::start(3).await;
+    let clients = join_all((1..=3).map(|node| cluster.connect(node))).await;
+    let make = "CREATE TABLE t (id int PRIMARY KEY, n int); CREATE FUNCTION rows() RETURNS int STABLE RETURN (SELECT count(*) FROM t)";
+    clients[0].run(make).await;
+    // An upsert is tried until it wins, and so none of these fails.
+    let prepare = "SET default_transaction_isolation = serializable; PREPARE add AS INSERT INTO t VALUES ($1, $2) ON CONFLICT DO NOTHING";
+    join_all(clients.iter().zip(0..).map(async |(client, number)| {
+        client.run(prepare).await;
+        for id in 0..40 {
+            client.run(&format!("EXECUTE add({}, rows())", 100 * number + id)).await;
+        }
+    }))
+    .await;
+    assert_eq!(clients[0].row("SELECT count(*), count(DISTINCT n) FROM t").await, "120|120");
 }
 
 /// Each transaction adds the number of rows that it sees. Under one snapshot alone, two would add the same number.

@@ -76,3 +76,35 @@ async fn temporary_tables_outlive_other_nodes_and_go_with_their_session_or_its_n
     paused.run("DISCARD TEMP").await;
     assert_eq!(paused.row(COUNT).await, "0");
 }
+
+#[tokio::test]
+async fn a_temporary_view_stays_with_its_session_whatever_others_do_to_its_table() {
+    let cluster = Cluster::start(1).await;
+    let (owner, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    other
+        .run(
+            "CREATE SCHEMA s; CREATE TYPE s.kind AS ENUM ('a'); CREATE TABLE s.parent (k int, a int, b int) PARTITION BY LIST (k);
+            CREATE TABLE s.t (gone int, k int, a int, b int); ALTER TABLE s.t DROP gone; INSERT INTO s.t VALUES (1, 2, 3)",
+        )
+        .await;
+    owner.run("CREATE TEMP VIEW v AS SELECT a FROM s.t; CREATE TEMP VIEW w AS SELECT 'a'::s.kind").await;
+    other.run("ALTER TABLE s.parent ATTACH PARTITION s.t FOR VALUES IN (1)").await;
+    assert_eq!([owner.row("TABLE v").await, other.state("TABLE v").await], ["2", "42P01"]);
+    other.run("DROP SCHEMA s CASCADE").await;
+    assert_eq!([owner.state("TABLE v").await, owner.state("TABLE w").await], ["42P01"; 2]);
+}
+
+#[tokio::test]
+async fn what_is_discarded_holds_up_nothing() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    for (make, drop) in [
+        ("CREATE TABLE t (n int); CREATE TEMP VIEW v AS TABLE t", "DROP TABLE t"),
+        ("CREATE TYPE kind AS ENUM ('a'); CREATE TEMP TABLE t (k kind)", "DROP TYPE kind"),
+    ] {
+        client.run(make).await;
+        client.run("BEGIN READ ONLY; DISCARD TEMP; ROLLBACK").await;
+        assert_eq!(client.state(drop).await, "2BP01");
+        client.run(&format!("DISCARD TEMP; {drop}")).await;
+    }
+}

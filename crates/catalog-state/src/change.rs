@@ -240,6 +240,8 @@ pub enum Premise {
     NoViewQuotes(Vec<String>),
     /// As `NoViewQuotes`, and no default, check or policy has come to contain one.
     NothingQuotes(Vec<String>),
+    /// No schema, and nothing that `pg_catalog` lists in one, has been made, changed or dropped. Temporary ones do not count.
+    SameDefinitions,
 }
 
 /// One step in moving or repairing replicas.

@@ -133,6 +133,7 @@ impl Premise {
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
             Self::NothingQuotes(_) => ClusterVersion::V7,
+            Self::SameDefinitions => ClusterVersion::V10,
         }
     }
 }

@@ -25,8 +25,12 @@ pub fn of(
     let is_old = |id| snapshot.table_by_id(id).is_some();
     for change in changes {
         // A view that came meanwhile may use the column that is dropped or retyped.
+        // The table may have been a partition, which this transaction has detached.
         if let Change::AlterTable(new) | Change::ReplaceTable { new, .. } = change
-            && snapshot.table_by_origin(new.origin).is_some_and(|old| !new.keeps_columns_of(&old))
+            && match snapshot.table_by_origin(new.origin) {
+                Some(old) => !new.keeps_columns_of(&old),
+                None => snapshot.view_by_id(new.origin).is_some(),
+            }
         {
             premises.insert(Premise::SameReaders(new.origin));
         }

@@ -1,12 +1,12 @@
 //! SERIALIZABLE and FOR UPDATE, by validation at the commit (journal 3360).
 //!
-//! A writer commits only if no table that it has read has changed since its snapshot. It could then have run whole at its
+//! A writer commits only if no table or definition that it has read has changed since its snapshot. It could then have run whole at its
 //! commit. A transaction that writes nothing could have run whole at its snapshot, and needs no check.
 
 use std::collections::BTreeSet;
 
 use catalog::{Change, DERIVED_SCHEMA, Premise, Snapshot};
-use model::{TableId, temporary::is_temporary};
+use model::{ClusterVersion, Error, FullName, Result, TableId, temporary::is_temporary};
 
 #[derive(Default)]
 pub struct Serial {
@@ -15,20 +15,59 @@ pub struct Serial {
     /// It has read with FOR UPDATE or FOR SHARE. Its client may act on those rows elsewhere, so it is checked even if it
     /// writes nothing.
     pub has_locked: bool,
+    /// As `has_locked`, for a statement that may turn out to be all of the transaction.
+    pub has_locked_unless_alone: bool,
     /// The tables that its statements name, also through views, whether or not their plans then read them.
-    pub named: BTreeSet<TableId>,
+    named: BTreeSet<TableId>,
+    /// These three are as in `sql::Premises`.
+    views: BTreeSet<FullName>,
+    has_read_definitions: bool,
+    has_read_unversioned: bool,
 }
 
 impl Serial {
+    /// For a statement that has been bound. It fails if the transaction could not be checked.
+    pub fn note(&mut self, premises: sql::Premises, is_writing: bool) -> Result<()> {
+        self.named.extend(premises.tables);
+        self.views.extend(premises.views.into_iter().filter(|name| !is_temporary(&name.schema)));
+        self.has_read_definitions |= premises.reads_definitions;
+        self.has_read_unversioned |= premises.reads_unversioned;
+        if is_writing && self.has_read_unversioned && self.is_asked_for == Some(true) {
+            return Err(Error::unsupported(
+                "a SERIALIZABLE transaction that writes, and reads files or a view in shardline,",
+            )
+            .with_detail("Its commit could not tell whether they have changed.")
+            .with_hint("Use REPEATABLE READ, or COPY FROM."));
+        }
+        Ok(())
+    }
+
     /// `snapshot` is without the transaction's own changes.
-    pub(crate) fn premises(&self, snapshot: &Snapshot, scanned: &BTreeSet<TableId>, has_written: bool) -> Vec<Change> {
-        if !(self.has_locked || has_written && self.is_asked_for == Some(true)) {
+    pub(crate) fn premises(
+        &self,
+        snapshot: &Snapshot,
+        (scanned, written): (&BTreeSet<TableId>, impl Iterator<Item = TableId>),
+        has_written: bool,
+    ) -> Vec<Change> {
+        let is_serializable = self.is_asked_for == Some(true);
+        if !(self.has_locked || has_written && is_serializable) {
             return Vec::new();
         }
-        let tables = self.named.union(scanned).filter_map(|&id| snapshot.table_by_id(id));
-        let shared = tables.filter(|table| table.schema != DERIVED_SCHEMA && !is_temporary(&table.schema));
-        // A table that is dropped or rewritten passes the first of these.
-        let unwritten = |id| Change::Require { premise: Premise::NotWritten(id), since: snapshot.version() };
-        shared.flat_map(|table| [unwritten(table.id), Change::ExpectToDrop(table)]).collect()
+        let require = |premise| Change::Require { premise, since: snapshot.version() };
+        let read = &self.named | scanned;
+        // The rows that it has written follow from their table's defaults and constraints.
+        let tables = (&read | &written.collect()).into_iter().filter_map(|id| snapshot.table_by_id(id));
+        let mut premises = Vec::new();
+        for table in tables.filter(|table| table.schema != DERIVED_SCHEMA && !is_temporary(&table.schema)) {
+            // A table that is dropped or rewritten passes the first of these.
+            premises.extend(read.contains(&table.id).then(|| require(Premise::NotWritten(table.id))));
+            premises.push(Change::ExpectToDrop(table));
+        }
+        premises.extend(self.views.iter().map(|name| require(Premise::SameView(name.clone()))));
+        // An older cluster refuses this premise.
+        if self.has_read_definitions && (is_serializable || snapshot.cluster_version() >= ClusterVersion::V10) {
+            premises.push(require(Premise::SameDefinitions));
+        }
+        premises
     }
 }

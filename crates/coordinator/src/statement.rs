@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
 use futures::StreamExt;
-use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query, temporary::is_temporary};
+use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query, temporary};
 use planner::Goal;
 use sql::Statement;
 
@@ -173,7 +173,8 @@ pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statem
         }
         Statement::CreateView { view, or_replace } => {
             let mut view = Box::pin(tables::identified(run, view)).await?;
-            if is_temporary(&view.name.schema) {
+            // ATTACH PARTITION also saves other sessions' temporary views anew, which stay where they are.
+            if [Some(temporary::ALIAS), transaction.temporary.name()].contains(&Some(&view.name.schema)) {
                 Arc::make_mut(&mut view).name.schema = Box::pin(tables::temporary_schema(run, transaction)).await?;
             }
             let tag = if view.is_function() { "CREATE FUNCTION" } else { "CREATE VIEW" };

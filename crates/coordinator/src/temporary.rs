@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use catalog::{Catalog, Change, Intent, Snapshot};
+use catalog::{Catalog, Change, Intent, IntentId, Snapshot};
 use model::{Error, FullName, Result, SqlState, TableId, Version, dependencies::Reference, interrupt};
 use parking_lot::Mutex;
 use sql::OnCommit;
@@ -15,7 +15,9 @@ use sql::OnCommit;
 pub struct TemporarySchema(Arc<OnceLock<Created>>);
 
 struct Created {
-    owner: Intent,
+    owner: IntentId,
+    /// None once the session has given it up.
+    hold: Mutex<Option<Intent>>,
     name: String,
     since: Version,
     /// By the tables' origins.
@@ -42,7 +44,13 @@ impl TemporarySchema {
                 let (owner, write) = tokio::try_join!(catalog.begin_write(), catalog.begin_write())?;
                 let since = catalog.commit(&write, vec![Change::TemporarySchema(owner.id())]).await?;
                 let name = owner.id().temporary_schema();
-                self.0.get_or_init(|| Created { owner, name, since, on_commit: Mutex::default() })
+                self.0.get_or_init(|| Created {
+                    owner: owner.id(),
+                    hold: Mutex::new(Some(owner)),
+                    name,
+                    since,
+                    on_commit: Mutex::default(),
+                })
             }
         };
         created.on_commit.lock().extend(on_commit.map(|action| (origin, action)));
@@ -52,16 +60,22 @@ impl TemporarySchema {
     /// The change that shows the schema in `snapshot`. If the catalog has dropped it, the session must not go on: the
     /// name of a temporary table would find the permanent one that it used to hide.
     pub(crate) fn shown_in(&self, snapshot: &Snapshot) -> Result<Option<Change>> {
-        let Some(Created { owner, name, since, .. }) = self.0.get() else { return Ok(None) };
-        if snapshot.version() >= *since && !interrupt::caught(|| snapshot.stores_schema(name))? {
-            return Err(Error::new(
-                SqlState::NOT_IN_PREREQUISITE_STATE,
-                "this session's temporary tables were dropped",
-            )
-            .with_detail("Its node was out of touch with the cluster for too long.")
-            .with_hint("Connect again, or say DISCARD TEMP."));
-        }
-        Ok(Some(Change::TemporarySchema(owner.id())))
+        let Some(Created { owner, hold, name, since, .. }) = self.0.get() else { return Ok(None) };
+        let reason = if hold.lock().is_none() {
+            "It has been without a connection."
+        } else if snapshot.version() >= *since && !interrupt::caught(|| snapshot.stores_schema(name))? {
+            "Its node was out of touch with the cluster for too long."
+        } else {
+            return Ok(Some(Change::TemporarySchema(*owner)));
+        };
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "this session's temporary tables were dropped")
+            .with_detail(reason)
+            .with_hint("Connect again, or say DISCARD TEMP."))
+    }
+
+    /// Lets the catalog drop it, although the session may come back.
+    pub fn give_up(&self) {
+        self.0.get().into_iter().for_each(|created| drop(created.hold.lock().take()));
     }
 
     /// What the commit of a transaction must do to which tables, given its snapshot without and with its changes.
@@ -88,4 +102,13 @@ pub(crate) fn views_dropped_with(due: &[(TableId, OnCommit)], snapshot: &Snapsho
         gone = readers.map(|view| view.reference()).collect();
     }
     names
+}
+
+/// Whether the session has a view, or a table that may keep a type or a sequence from being dropped.
+pub(crate) fn has_dependents(snapshot: &Snapshot) -> bool {
+    let mut tables = snapshot.temporary_tables().into_iter().filter_map(|id| snapshot.table_by_id(id));
+    !snapshot.temporary_views().is_empty()
+        || tables.any(|it| {
+            it.properties.may_name_relations() || it.dependencies().any(|(_, needed)| needed.origin() != it.origin)
+        })
 }

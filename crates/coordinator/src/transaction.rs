@@ -399,14 +399,20 @@ impl Transaction {
     }
 
     /// DISCARD TEMP. It takes a new schema, so that the old one goes once the session lets go of it. That needs no write,
-    /// and also works if the old one is lost. But the transaction's earlier writes may need the old one.
+    /// and also works if the old one is lost. But the transaction's earlier writes may need the old one, and what depends
+    /// on others' objects must be gone before the next statement drops those.
     pub async fn discard_temporary_tables(&mut self, scope: &Scope) -> Result<()> {
-        if self.temporary.name().is_none() || self.changes.is_empty() && self.writes.is_empty() {
+        let has_changes = !self.changes.is_empty() || !self.writes.is_empty();
+        let is_in_the_way =
+            async || self.peek(&scope.node).await.is_ok_and(|it| crate::temporary::has_dependents(&it.snapshot));
+        if self.temporary.name().is_none() || !has_changes && !scope.guard(async { Ok(is_in_the_way().await) }).await? {
             self.temporary = TemporarySchema::default();
             return Ok(());
         }
         if self.is_staged() {
             return Err(Error::unsupported("DISCARD in a staged transaction"));
+        } else if self.intent.is_none() {
+            Box::pin(scope.guard(self.begin_writing(&scope.node, &scope.user))).await?;
         }
         let find = async {
             let view = self.peek(&scope.node).await?;
@@ -519,7 +525,8 @@ impl Transaction {
             || Ok(premises::of(pin.snapshot(), version, &self.changes, &self.writes, read, self.stands_alone()));
         let mut changes = interrupt::watched(canceller.watch(*deadline), premises)?;
         let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
-        let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
+        let written = self.writes.iter().map(|(table, _)| table.id);
+        let serial = || Ok(self.serial.premises(pin.snapshot(), (&self.read, written), has_written));
         changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
         if !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone() {
             changes.extend(crate::clones::premises(&self.changes, pin.snapshot().version()));

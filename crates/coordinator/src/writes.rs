@@ -73,11 +73,12 @@ impl Returned {
 async fn change_rows(
     run: &mut Run,
     transaction: &mut Transaction,
-    Write { table, steps, query, keys, returning, .. }: Write,
+    Write { table, steps, query, keys, returning, if_several_rows, .. }: Write,
     given: Option<Batches>,
 ) -> Result<(u64, Option<Returned>)> {
     let (written, last_step) = write_given(run, transaction, &table, (given, steps), query).await?;
     let (rows, places) = (written.rows + written.dropped_rows, Vec::from_iter(returning.iter().map(|it| it.1)));
+    if_several_rows.filter(|_| rows > 1).map_or(Ok(()), Err)?;
     keys::add_rows(run, transaction, table, written, keys).await?;
     Ok((rows, last_step.filter(|_| !places.is_empty()).map(|answer| Returned(answer, places))))
 }

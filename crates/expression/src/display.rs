@@ -46,6 +46,7 @@ fn show(expr: &Expr, names: &Names) -> (String, Binding) {
     let prefix = |operator: &str| (format!("{operator}{}", inside(&args[0], Binding::Atom, true)), Binding::Product);
     let cast = || (format!("{}::{}", inside(&args[0], Binding::Atom, true), type_name(ty)), Binding::Atom);
     match function {
+        _ if crate::marks::is_mark(function) => show(&args[0], names),
         Function::And => infix("AND", Binding::And),
         Function::Or => infix("OR", Binding::Or),
         Function::Not => match &args[0] {

@@ -24,6 +24,13 @@ pub fn can_fail(expr: &Expr) -> bool {
             && (call_can_fail(*function, args, *ty) || args.iter().any(can_fail)))
 }
 
+/// As `can_fail`, with the errors that only a guard in the same expression keeps away.
+pub fn needs_guard(expr: &Expr) -> bool {
+    matches!(expr, Expr::Call { function, args, ty }
+        if !matches!(function, Function::Later | Function::Tried(OnError::Keep))
+            && (call_needs_guard(*function, args, *ty) || args.iter().any(needs_guard)))
+}
+
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };

@@ -22,6 +22,7 @@ fn folded(expr: Expr, keeps_marks: bool) -> Expr {
     let mut args: Vec<_> = args.into_iter().map(|arg| folded(arg, keeps_marks)).collect();
     match function {
         _ if !keeps_marks && marks::is_mark(function) => args.swap_remove(0),
+        _ if marks::bodies_entered(function, &args) != 0 => Expr::Call { function, args, ty },
         Function::And | Function::Or => connective(function, args),
         Function::Not => not(args),
         Function::Case => case(args, ty),

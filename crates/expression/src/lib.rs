@@ -49,7 +49,9 @@ pub use comoments::CoMoments;
 pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, KnownEnums, LastValues, LiteralClock};
-pub use facts::{TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, time_grain};
+pub use facts::{
+    TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, needs_guard, time_grain,
+};
 pub use fold::{fold, fold_around_marks};
 pub use formats::{ColumnBuilder, ColumnWriter, admit, catalog::named_oid, exponent_bytes, parse_binary, parse_text};
 pub use infinity::{allow_infinite_times, own_bound, with_foreign_infinities};
@@ -67,11 +69,12 @@ pub use run::{
 };
 pub use sketches::{DistinctSketch, QuantileSketch, Sketch};
 pub use typing::{
-    Coercion, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce, common_type,
-    common_type_of, compare_with_elements, count_from_sketch, elements_of, in_list, interpolate, is_paired_statistic,
-    is_set_function, json_object_of_row, json_record_field, keyed_value, least_coercion, midpoint, number_literal,
-    pair, paired_statistic, quantile_from_sketch, require_order, retyped, set_call, several_dimensions, slice,
-    sortable_letter, sorted_letter, spread, subscript, sum_type, summand_type, try_cast, value_hash, value_of_keyed,
+    Coercion, Fit, Gathering, SetColumn, Spread, array_of, average, call, case, cast, catalog_call, coalesce,
+    common_type, common_type_of, compare_with_elements, count_from_sketch, elements_of, in_list, interpolate,
+    is_paired_statistic, is_set_function, json_object_of_row, json_record_field, keyed_value, least_coercion, midpoint,
+    number_literal, pair, paired_statistic, quantile_from_sketch, require_order, retyped, set_call, several_dimensions,
+    slice, sortable_letter, sorted_letter, spread, subscript, sum_type, summand_type, try_cast, value_hash,
+    value_of_keyed, with_padding,
 };
 pub use unicode::{UNICODE_VERSION, unicode_tables};
 pub use zone::{TimeZone, zone_rules_edition};

@@ -26,7 +26,84 @@ fn is_named(function: Function, name: &str) -> bool {
 
 /// `value COLLATE "C"`, or else `value COLLATE "default"`. Both sort by bytes, but in C only ASCII has cases and classes.
 pub fn collated(value: Expr, is_c: bool) -> Expr {
-    marked(value, [text(if is_c { "C" } else { "default" })])
+    marked(value, [note_of((true, is_c))])
+}
+
+/// What the second argument of a mark says of the collation of its value: whether it is stated, and whether it is C.
+const COLLATIONS: [(&str, (bool, bool)); 4] = [
+    ("C", (true, true)),
+    ("default", (true, false)),
+    ("derived C", (false, true)),
+    ("derived default", (false, false)),
+];
+
+/// The third argument of the marks at which the body of a function in SQL begins, and at which it ends.
+const CALL: &str = "call";
+const ARGUMENT: &str = "argument";
+
+fn note_of(collation: (bool, bool)) -> Expr {
+    text(COLLATIONS.iter().find(|it| it.1 == collation).expect("all are listed").0)
+}
+
+/// `value` in a collation that it has as a column would, whatever it is made from.
+pub fn in_collation(value: Expr, is_c: bool, column_is_in_c: &impl Fn(&Column) -> bool) -> Expr {
+    let is_so = collation(std::slice::from_ref(&value), column_is_in_c) == (false, is_c);
+    if is_so || !value.ty().scalar().is_string() { value } else { marked(value, [note_of((false, is_c))]) }
+}
+
+/// The `body` of a function in SQL, written out for a call with these `arguments`. It has their collation.
+pub fn called(body: Expr, function: &str, arguments: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> Expr {
+    let wanted = collation(arguments, column_is_in_c);
+    let is_constant = body.columns().is_empty() && !crate::is_volatile(&body);
+    if is_constant
+        && (!body.ty().scalar().is_string() || collation(std::slice::from_ref(&body), column_is_in_c) == wanted)
+    {
+        return body;
+    }
+    marked(body, [note_of(wanted), text(CALL), text(function)])
+}
+
+/// An expression of the caller, where a body names the parameter at `position`.
+pub fn argument(value: Expr, position: usize, is_c: bool) -> Expr {
+    marked(value, [note_of((false, is_c)), text(ARGUMENT), text(position)])
+}
+
+/// By how many bodies of functions the arguments of this call lie deeper than the call itself.
+pub fn bodies_entered(function: Function, args: &[Expr]) -> isize {
+    match args {
+        [_, _, Expr::Literal(Value::Text(kind), _), _] if is_mark(function) => {
+            isize::from(kind == CALL) - isize::from(kind == ARGUMENT)
+        }
+        _ => 0,
+    }
+}
+
+/// As `Expr::replace`, for the parts that the query's own text has. Those of a function's body are passed over.
+pub fn replace_outside_bodies(expr: &Expr, replacement: &impl Fn(&Expr) -> Option<Expr>) -> Expr {
+    fn at_depth(expr: &Expr, depth: isize, replacement: &impl Fn(&Expr) -> Option<Expr>) -> Expr {
+        (depth == 0).then(|| replacement(expr)).flatten().unwrap_or_else(|| match expr {
+            Expr::Call { function, args, ty } => {
+                let depth = depth + bodies_entered(*function, args);
+                Expr::call(*function, Vec::from_iter(args.iter().map(|arg| at_depth(arg, depth, replacement))), *ty)
+            }
+            leaf => leaf.clone(),
+        })
+    }
+    at_depth(expr, 0, replacement)
+}
+
+/// For a condition that is matched with no key, and whose parts a subquery or a join should see.
+pub fn without_bodies(expr: Expr) -> Expr {
+    match expr {
+        Expr::Call { function, mut args, .. } if bodies_entered(function, &args) != 0 => {
+            without_bodies(args.swap_remove(0))
+        }
+        Expr::Call { function, args, ty } => {
+            model::interrupt::poll();
+            Expr::Call { function, args: args.into_iter().map(without_bodies).collect(), ty }
+        }
+        leaf => leaf,
+    }
 }
 
 /// Whether the collation of these operands is C. A text passes its own on to the texts that are made from it, and one
@@ -38,7 +115,9 @@ pub fn is_in_c(operands: &[Expr], column_is_in_c: &impl Fn(&Column) -> bool) -> 
 /// Whether it is stated, and whether it is C.
 fn collation(operands: &[Expr], of_column: &impl Fn(&Column) -> bool) -> (bool, bool) {
     let own = |operand: &Expr| match operand {
-        Expr::Call { function, args, .. } if is_mark(*function) => (true, args[1] == text("C")),
+        Expr::Call { function, args, .. } if is_mark(*function) => {
+            COLLATIONS.iter().find(|it| args[1] == text(it.0)).map_or((true, false), |it| it.1)
+        }
         // The bytea in which `array_agg` gathers its elements has their collation.
         Expr::Call { function, args, .. } if is_named(*function, "array_of_parts") => {
             (false, args[0].columns().into_iter().any(|column| of_column(&column)))

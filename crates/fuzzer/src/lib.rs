@@ -10,6 +10,7 @@
 
 mod answer;
 mod dice;
+pub mod equalities;
 mod generate;
 mod grammar;
 pub mod hostile;

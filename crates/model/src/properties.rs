@@ -247,6 +247,9 @@ impl Properties {
             missing_values,
             signature,
         } = self;
+        if signature.as_ref().is_some_and(|it| it.returns == crate::functions::Returns::RowsOfSource) {
+            return ClusterVersion::V10;
+        }
         if signature.is_some() || acl.as_ref().is_some_and(|acl| !acl.columns.is_empty()) {
             return ClusterVersion::V9;
         }

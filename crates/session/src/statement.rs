@@ -95,7 +95,7 @@ impl Request {
             let snapshots = [&*view.snapshot, &authority.latest];
             let is_concealed =
                 scope.watched(|| Ok(access::reads_hidden_rows(&bound.needs, &authority.identity.actor, snapshots)))?;
-            transaction.note_reads(bound.tables, bound.locks_rows)?;
+            transaction.note_reads(bound.premises)?;
             transaction.work.note_partition_uses(bound.partition_uses);
             Ok((bound.statement, bound.reads_catalog, is_concealed, reading, view, ticket))
         };

@@ -1,7 +1,7 @@
 use access::Login;
 use catalog::Ticket;
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Error, Result, Right, SqlState, TableId};
+use model::{Error, Result, Right, SqlState};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -38,15 +38,18 @@ impl UserTransaction {
     }
 
     /// For a statement that has been bound.
-    pub fn note_reads(&mut self, tables: Vec<TableId>, locks_rows: bool) -> Result<()> {
-        if locks_rows && self.work.read_only == Some(true) {
+    pub fn note_reads(&mut self, premises: sql::Premises) -> Result<()> {
+        if premises.locks_rows && self.work.read_only == Some(true) {
             let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }
-        self.work.serial.named.extend(tables);
-        // A lock would end before the client has the rows of a query that is all of its transaction.
-        self.work.serial.has_locked |= locks_rows && (!self.is_one_statement || self.work.is_writing());
-        Ok(())
+        // A lock would end before the client has the rows of a query that is all of its transaction. Whether the first of a
+        // pipeline is that shows only when another follows.
+        let (is_writing, is_staged, serial) = (self.work.is_writing(), self.work.is_staged(), &mut self.work.serial);
+        serial.has_locked |=
+            serial.has_locked_unless_alone || premises.locks_rows && (!self.is_one_statement || is_writing);
+        serial.has_locked_unless_alone = premises.locks_rows;
+        serial.note(premises, is_writing && !is_staged)
     }
 
     /// The user must have the right now, and still have it at the commit.

@@ -6,15 +6,15 @@ use model::{TableColumn, Type, View, functions::Returns};
 type Quote<'a> = &'a dyn Fn(&str) -> String;
 type TypeText<'a> = &'a dyn Fn(Type) -> String;
 
-/// `name` and `clauses` are SQL already.
+/// `name`, `result` and `clauses` are SQL already.
 pub fn create_function(
     function: &View,
-    (name, clauses, body): (&str, &str, &str),
+    (name, result, clauses, body): (&str, &str, &str, &str),
     quote: Quote,
     ty: TypeText,
 ) -> String {
     let Some(signature) = &function.properties.signature else { return String::new() };
-    let (parameters, result) = (typed_names(&signature.parameters, quote, ty), result(function, quote, ty));
+    let parameters = typed_names(&signature.parameters, quote, ty);
     let (volatility, strict) = (signature.volatility.name(), if signature.is_strict { " STRICT" } else { "" });
     let body = body.replace('\'', "''");
     format!(
@@ -28,8 +28,11 @@ pub fn typed_names(all: &[TableColumn], quote: Quote, ty: TypeText) -> String {
     all.iter().map(one).join(", ")
 }
 
-/// What follows RETURNS.
-pub fn result(function: &View, quote: Quote, ty: TypeText) -> String {
+/// What follows RETURNS. `source` names the relation whose rows the function returns, if it does.
+pub fn result(function: &View, source: Option<String>, quote: Quote, ty: TypeText) -> String {
+    if let Some(source) = source {
+        return format!("SETOF {source}");
+    }
     match function.properties.signature.as_ref().map(|signature| signature.returns) {
         Some(Returns::Value) => ty(function.columns[0].ty),
         Some(Returns::SetOfValues) => format!("SETOF {}", ty(function.columns[0].ty)),

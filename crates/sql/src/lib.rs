@@ -40,7 +40,7 @@ pub use script::{
 };
 pub use statement::{
     Alteration, Bound, Cloning, CopyFormat, CopyOptions, Declaration, Dependents, Draw, ForceQuote, Isolation, KeyUse,
-    LocationCommand, Motion, OldRows, OnCommit, Parameters, Part, SessionCommand, Statement, Step, TransactionModes,
-    Write,
+    LocationCommand, Motion, OldRows, OnCommit, Parameters, Part, Premises, SessionCommand, Statement, Step,
+    TransactionModes, Write,
 };
 pub use statement::{Apart, Call, DerivedCommand, NewDerived, Rounds};

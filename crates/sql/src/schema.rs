@@ -31,6 +31,11 @@ pub trait Schema {
 
     fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_>;
 
+    /// As `views`, with other sessions' temporary ones.
+    fn views_of_all_sessions(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        self.views()
+    }
+
     fn table(&self, name: &FullName) -> Option<Arc<Table>> {
         self.tables().find(|table| table.is_called(name))
     }
@@ -95,6 +100,11 @@ pub trait Schema {
     /// False while a node's build lacks the functions and aggregates that came with `ClusterVersion::V9`.
     fn has_functions_of_version_9(&self) -> bool {
         true
+    }
+
+    /// False until all nodes' builds can store `Returns::RowsOfSource`.
+    fn follows_returned_rows(&self) -> bool {
+        false
     }
 
     fn schema_comment(&self, _name: &str) -> Option<String> {

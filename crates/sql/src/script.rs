@@ -13,7 +13,7 @@ use model::{
 use crate::{
     Schema, Statement,
     bind::{action_text, bound_text, referenced_by},
-    function_script::create_function,
+    function_script::{self, create_function},
     limits::{MAX_PIECE_BYTES, MAX_TEXT_BYTES},
     parse::MAX_NAME_BYTES,
 };
@@ -423,7 +423,9 @@ fn view_or_function(
 ) -> String {
     let listed = |(written, source): (_, &ViewSource)| {
         let ((name, columns), source) = (now(source)?, source.called(written));
-        let is_found = source.is_qualified || crate::pg_catalog::needs_no_schema(&name);
+        // Only a function that is listed takes calls from a built-in one.
+        let is_function = name.name.ends_with(model::functions::NAME_ENDING);
+        let is_found = !is_function && (source.is_qualified || crate::pg_catalog::needs_no_schema(&name));
         let written = match source.is_qualified {
             true => quote_full_name(&source.name),
             false => format!("{} IN {}", quote(&source.name.name), quote(&source.name.schema)),
@@ -439,7 +441,11 @@ fn view_or_function(
     let written = view.written.as_ref().map(written_at).unwrap_or_default();
     if view.is_function() {
         let (name, clauses) = (quote_full_name(&view.name) + " ", sources + &written);
-        return create_function(view, (&name, &clauses, &view.sql), &quote, &|ty| type_text(ty, schema));
+        let as_written =
+            |(name, it): (_, &ViewSource)| if it.is_qualified { quote_full_name(name) } else { quote(&name.name) };
+        let ty = &|ty| type_text(ty, schema);
+        let result = function_script::result(view, view.returned_source().map(as_written), &quote, ty);
+        return create_function(view, (&name, &result, &clauses, &view.sql), &quote, ty);
     }
     let kind = if view.is_plain() { "" } else { " PREBUILT MATERIALIZED" };
     format!("CREATE{kind} VIEW {}{sources}{written} AS {}", quote_full_name(&view.name), view.sql)

@@ -234,6 +234,8 @@ pub struct Write {
     pub returning: Vec<((String, Type), usize)>,
     /// For a batch with ON CONFLICT. It then returns the position in the batch of each statement that has changed a row.
     pub rounds: Option<Rounds>,
+    /// It fails with this if it changes more than one row.
+    pub if_several_rows: Option<model::Error>,
 }
 
 /// A batch's rows are written in rounds, each of which sees those before it.
@@ -462,10 +464,32 @@ pub struct Bound {
     pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
     /// Whether it reads a relation of `pg_catalog` or `information_schema`.
     pub reads_catalog: bool,
-    /// The tables that it reads, also through views.
+    pub premises: Premises,
+}
+
+/// What a statement reads, and its transaction may have to find unchanged at the commit.
+#[derive(Clone, Debug, Default)]
+pub struct Premises {
+    /// Also those that it reads through views and functions.
     pub tables: Vec<model::TableId>,
+    /// The views and functions that have been written out in it.
+    pub views: Vec<FullName>,
+    /// Whether it asks the catalog about definitions, which may be any.
+    pub reads_definitions: bool,
+    /// Whether it reads files or a view in `shardline`, whose changes no commit could notice.
+    pub reads_unversioned: bool,
     /// Whether it has a FOR UPDATE or a FOR SHARE.
     pub locks_rows: bool,
+}
+
+impl Premises {
+    pub fn add(&mut self, Self { tables, views, reads_definitions, reads_unversioned, locks_rows }: Self) {
+        self.tables.extend(tables);
+        self.views.extend(views);
+        self.reads_definitions |= reads_definitions;
+        self.reads_unversioned |= reads_unversioned;
+        self.locks_rows |= locks_rows;
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -222,6 +222,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V9
     }
 
+    fn follows_returned_rows(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V10
+    }
+
     fn has_bitwise_aggregates(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }
@@ -331,6 +335,10 @@ impl Schema for Visible<'_> {
 
     fn view_by_id(&self, id: TableId) -> Option<Arc<model::View>> {
         self.facts.view.snapshot.view_by_id(id)
+    }
+
+    fn views_of_all_sessions(&self) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
+        Box::new(self.facts.view.snapshot.views_of_all_sessions())
     }
 
     fn views_referring(&self, references: BTreeSet<Reference>) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {

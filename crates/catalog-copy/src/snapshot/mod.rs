@@ -273,6 +273,13 @@ impl Snapshot {
         self.all(Kind::View).filter_map(|(_, object)| object.into_view()).filter(|view| self.shows(&view.name))
     }
 
+    /// As `views`, with other sessions' temporary ones.
+    pub fn views_of_all_sessions(&self) -> impl Iterator<Item = Arc<View>> {
+        let is_of_another = |view: &View| self.is_of_another_session(&view.name.schema) && view.parent().is_none();
+        let views = self.all(Kind::View).filter_map(|(_, object)| object.into_view());
+        views.filter(move |view| self.shows(&view.name) || is_of_another(view))
+    }
+
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {
         self.users.get(name)
     }

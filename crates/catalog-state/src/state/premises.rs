@@ -3,14 +3,15 @@
 use model::{
     Properties, Table, TableId, Version, View,
     dependencies::{Mention, Reference, may_name_relations},
+    temporary::is_temporary,
 };
 
 use super::{
     Fault,
     objects::{self, Kind, NEWEST, Object, ObjectKey, Overlay},
-    rows::Rows,
+    rows::{ReadRows, Rows, Space},
 };
-use crate::{Premise, change::conflict};
+use crate::{DERIVED_SCHEMA, Premise, change::conflict};
 
 /// A table that is gone passes: whichever change needs it fails, and says why.
 pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<(), Fault> {
@@ -41,6 +42,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::NotDropped(_) => return Ok(()),
         Premise::SameUsers(origins) => return check_users(rows, origins, since),
         Premise::SameActions(id) => return check_actions(rows, *id, since),
+        Premise::SameDefinitions => return check_definitions(rows, since),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -67,7 +69,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             | Premise::SameUsers(_)
             | Premise::SameActions(_)
             | Premise::NoViewQuotes(_)
-            | Premise::NothingQuotes(_),
+            | Premise::NothingQuotes(_)
+            | Premise::SameDefinitions,
             _,
         ) => {
             unreachable!("these have no one key")
@@ -79,6 +82,30 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
 fn has_same_names(now: &Table, then: &Table) -> bool {
     now.is_called(&then.full_name())
         && now.visible().all(|(at, column)| then.columns.get(at).is_none_or(|old| old.name == column.name))
+}
+
+/// It reads the list of what has changed since, and not the whole catalog.
+fn check_definitions(rows: &Rows, since: Version) -> Result<(), Fault> {
+    let unchanged = Overlay::default();
+    let is_listed = |schema: &str| !is_temporary(schema) && schema != DERIVED_SCHEMA;
+    for changed in rows.scan(Space::ObjectChange.key([]), &Space::ObjectChange.key([since.0 + 1]))? {
+        let (_, (key, version)): (_, (ObjectKey, Version)) = changed?;
+        let is_seen = match &key {
+            ObjectKey::Table(id) => {
+                let is_past = |version| unchanged.over(rows, version).is_past(*id);
+                objects::last_known(rows, *id)?.is_some_and(|it| is_listed(&it.schema))
+                    && !is_past(version)?
+                    && !is_past(Version(version.0 - 1))?
+            }
+            ObjectKey::View(name) => is_listed(&name.schema),
+            ObjectKey::Schema(name) | ObjectKey::SchemaComment(name) | ObjectKey::Acl(Some(name)) => is_listed(name),
+            other => matches!(other, ObjectKey::Acl(None) | ObjectKey::Stage(_)),
+        };
+        if is_seen {
+            return Err(conflict("a definition was changed by another statement since the catalog was read").into());
+        }
+    }
+    Ok(())
 }
 
 fn check_actions(rows: &Rows, id: TableId, since: Version) -> Result<(), Fault> {

@@ -10,7 +10,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use model::{Column, ColumnId, Expr, Function, OnError, Result};
 
 use super::{CompiledNode, Rows, spread};
-use crate::{can_fail, is_volatile, values_bytes, within_limit};
+use crate::{is_volatile, needs_guard, values_bytes, within_limit};
 
 /// Each part is hashed with all that is in it, so very large expressions are left as they are.
 const MOST_PARTS: usize = 20_000;
@@ -73,7 +73,7 @@ fn count<'a>(expr: &'a Expr, is_for_all_rows: bool, uses: &mut HashMap<&'a Expr,
     for (at, arg) in args.iter().enumerate() {
         let is_guarded = match function {
             Function::Case | Function::Coalesce => at > 0,
-            Function::And | Function::Or => can_fail(arg),
+            Function::And | Function::Or => needs_guard(arg),
             _ => false,
         };
         count(arg, is_for_all_rows && !is_guarded, uses);

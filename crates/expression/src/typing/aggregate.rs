@@ -117,20 +117,24 @@ pub fn quantile_from_sketch(sketch: Expr, fraction: Expr, ty: Type) -> Result<Ex
     let double = builtins::special("quantile_from_sketch", vec![sketch, fraction], Type::Double);
     match ty {
         Type::BigInt => Ok(builtins::special("nearest_bigint", vec![double], ty)),
-        // A double may round to one more digit than the type has.
-        Type::Numeric(numeric) => {
-            let long = cast(double, Type::LongNumeric, Coercion::Explicit, environment)?;
+        // A cast to numeric keeps only 15 digits, where the text has all. A double may round to one more digit than the type has.
+        Type::Numeric(_) | Type::LongNumeric => {
+            let digits = cast(double, Type::Text, Coercion::Explicit, environment)?;
+            let long = cast(digits, Type::LongNumeric, Coercion::Explicit, environment)?;
+            let Type::Numeric(numeric) = ty else { return Ok(long) };
             call("round", vec![long, integer(numeric.scale.into())], environment)
         }
         _ => cast(double, ty, Coercion::Explicit, environment),
     }
 }
 
-/// Finishes `median` of numerics, dates or timestamps. A numeric with a declared scale is cut to that.
+/// Finishes `median` of floats, numerics, dates or timestamps. A numeric with a declared scale is cut to that.
 pub fn midpoint(low: Expr, high: Expr) -> Result<Expr> {
     let (environment, ty) = (&Environment::default(), low.ty().unrounded());
     let to = |expr, ty| cast(expr, ty, Coercion::Explicit, environment);
-    if !ty.is_numeric() {
+    if matches!(ty, Type::Real | Type::Double) {
+        return to(float_midpoint([to(low, Type::Double)?, to(high, Type::Double)?])?, ty);
+    } else if !ty.is_numeric() {
         let ty = if ty == Type::Date { Type::Timestamp } else { ty };
         return Ok(builtins::special("time_midpoint", vec![to(low, ty)?, to(high, ty)?], ty));
     }
@@ -141,4 +145,20 @@ pub fn midpoint(low: Expr, high: Expr) -> Result<Expr> {
         Type::Numeric(numeric) => to(call("trunc", vec![middle, integer(numeric.scale.into())], environment)?, ty),
         _ => case(vec![(call("=", vec![low.clone(), high], environment)?, low)], Some(middle), environment),
     }
+}
+
+/// The distance between the two is of no use if it is infinite.
+fn float_midpoint([low, high]: [Expr; 2]) -> Result<Expr> {
+    let environment = &Environment::default();
+    let apply = |name, args: &[&Expr]| call(name, args.iter().copied().cloned().collect(), environment);
+    let double = |value| Expr::Literal(Value::Float(model::Float(value)), Type::Double);
+    let halfway =
+        |from, to: &Expr| builtins::special(builtins::INTERPOLATE, vec![from, to.clone(), double(0.5)], Type::Double);
+    let is_huge = |end| apply(">", &[&apply("abs", &[end])?, &double(f64::MAX / 2.0)]);
+    let sum_of_halves = apply("+", &[&halfway(double(0.0), &low), &halfway(double(0.0), &high)])?;
+    let branches = vec![
+        (apply("=", &[&low, &high])?, low.clone()),
+        (apply("or", &[&is_huge(&low)?, &is_huge(&high)?])?, sum_of_halves),
+    ];
+    case(branches, Some(halfway(low, &high)), environment)
 }

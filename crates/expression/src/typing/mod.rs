@@ -27,6 +27,7 @@ pub use json::{Gathering, json_object_of_row, json_record_field};
 pub use letters::{sortable_letter, sorted_letter};
 use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 pub use numeric::number_literal;
+pub use overload::Fit;
 pub use padded::with_padding;
 pub use sets::{SetColumn, is_set_function, set_call};
 

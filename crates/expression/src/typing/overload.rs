@@ -19,6 +19,35 @@ const INTERNAL_STARTS: &str =
 const INTERNAL_ENDS: &str =
     "abs and cat cmp div eq ge gt in larger le like lt mi mod mul ne not or out pl send shl shr smaller um up";
 
+/// How well a function takes some arguments, so that users' functions and built-in ones can be compared. Greater is better.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fit {
+    /// The arguments that have the very types of their parameters.
+    exact: usize,
+    fitness: [usize; 6],
+    /// Of the strings, `text` is preferred.
+    texts: usize,
+}
+
+impl Fit {
+    /// None if the arguments cannot be passed.
+    pub fn of(params: &[Type], args: &[Type]) -> Option<Self> {
+        let args = Vec::from_iter(args.iter().map(|arg| arg.unrounded()));
+        let exact = args.iter().zip(params).filter(|(arg, param)| arg.unmodified() == param.unmodified()).count();
+        let texts = params.iter().filter(|&&param| param == Type::Text).count();
+        Some(Self { exact, fitness: fitness("", params, &args)?, texts })
+    }
+
+    /// The best among the built-in functions of this name whose parameters have fixed types.
+    pub fn of_built_in(name: &str, args: &[Type]) -> Option<Self> {
+        builtins::overloads(name).filter_map(|builtin| Self::of(builtin.visible_params(), args)).max()
+    }
+
+    pub fn exact_arguments(self) -> usize {
+        self.exact
+    }
+}
+
 pub fn resolve(name: &str, args: Vec<Expr>, environment: &Environment) -> Result<Expr> {
     let types: Vec<_> = args.iter().map(|arg| arg.ty().unrounded()).collect();
     let mut candidates: Vec<_> = builtins::overloads(name)

@@ -234,9 +234,17 @@ fn with_inner_negations(condition: Expr) -> Expr {
 /// `a = b OR (a IS NULL AND b IS NULL)` is true exactly where `a IS NOT DISTINCT FROM b` is, which can be a join's key.
 /// Elsewhere the first may be NULL and the second false, so this is only for a condition that must hold.
 fn null_safe(condition: Expr) -> Expr {
-    // A cast is NULL only if its argument is.
+    // A cast that widens or prints is NULL just where its argument is. The time of day of an infinite timestamp is NULL too.
     fn uncast(expr: &Expr) -> &Expr {
-        if let Expr::Call { function: Function::Cast, args, .. } = expr { uncast(&args[0]) } else { expr }
+        match expr {
+            Expr::Call { function: Function::Cast, args, ty }
+                if ty.is_string()
+                    || expression::least_coercion(args[0].ty(), *ty) == Some(expression::Coercion::Implicit) =>
+            {
+                uncast(&args[0])
+            }
+            _ => expr,
+        }
     }
     let merged = |equal: &[Expr], nulls: &[Expr]| {
         let ([equal], [first, second]) = (equal, nulls) else { return None };

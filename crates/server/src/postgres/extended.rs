@@ -163,7 +163,8 @@ impl Connection {
                 (Vec::new(), self.prepared.statements.get(name).and_then(|named| named.columns.clone()))
             }
             [statement] => {
-                let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
+                // Its error fails the transaction only when it is reported, after the statements that were put off have run.
+                let described = self.wire.while_connected(self.session.inspect(statement, &declared)).await?;
                 (described.parameters, described.columns.filter(|_| statement.copy_to().is_none()))
             }
             _ => {

@@ -26,6 +26,7 @@ impl Session {
             *savepoints = Default::default();
         }
         self.fail();
+        self.temporary.give_up();
         self.activity = None;
     }
 

@@ -53,12 +53,27 @@ impl Session {
             self.start_batch();
             return self.execute(parsed, parameters).await;
         };
+        // Only the caller can compute the arguments again.
+        if self.has_snapshot() {
+            return self.execute(parsed, parameters).await;
+        }
         loop {
             match self.execute(parsed, parameters).await {
                 Err(error) => self.before_retry(&mut retries, error).await?,
                 outcome => return outcome,
             }
         }
+    }
+
+    /// Runs the query that computes the arguments of the next statement, in the transaction of that one.
+    pub async fn execute_for_arguments(&mut self, query: &Parsed) -> Result<Outcome> {
+        let was_between_batches = self.is_between_batches();
+        self.start_batch();
+        let outcome = self.execute(query, &[]).await?;
+        if was_between_batches {
+            self.block = Block::Statement;
+        }
+        Ok(outcome)
     }
 
     /// None unless the next statement begins a transaction, which ends with its batch.

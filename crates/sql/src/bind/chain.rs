@@ -10,12 +10,12 @@ use model::{Error, Result, SqlState, logical::Query};
 
 use super::{
     fail,
-    query::{QueryBinder, returned_in},
+    query::{QueryBinder, Traits, returned_in},
     refuse,
     statements::StatementBinder,
 };
 use crate::{
-    Bound, Parameters, Parsed, Schema, Statement,
+    Bound, Parameters, Parsed, Premises, Schema, Statement,
     limits::too_complex,
     parse::{Chain, Link, Syntax, identifier},
 };
@@ -46,12 +46,15 @@ pub fn bind(
     }
     let (mut parts, mut needs, mut partition_uses, mut reads_catalog) = (Vec::new(), Vec::new(), Vec::new(), false);
     let (mut known_types, mut parameter_types, mut computed) = (None::<Vec<_>>, Ok(Vec::new()), BTreeSet::new());
-    let (mut tables, mut locks_rows) = (Vec::new(), false);
+    let (mut premises, mut returned, mut sequences) = (Premises::default(), Vec::new(), Default::default());
     for (links, syntax) in writes.chain([(&chain.links[..], &chain.last)]) {
         let parameters = known_types.as_deref().filter(|_| matches!(given, Parameters::Declared(_)));
         let mut visible = Vec::new();
-        let prepare = &mut |binder: &mut QueryBinder| bind_links(binder, links, &parts).map(|all| visible = all);
-        let (statement, queries) = StatementBinder::bind(
+        let prepare = &mut |binder: &mut QueryBinder| {
+            binder.draws.used = Clone::clone(&sequences);
+            bind_links(binder, links, (&parts, &returned)).map(|all| visible = all)
+        };
+        let (statement, mut queries) = StatementBinder::bind(
             (parsed, syntax),
             schema,
             environment,
@@ -72,12 +75,18 @@ pub fn bind(
             }
         }
         check_apart(&statement, syntax, &parts)?;
+        for (earlier, _) in &parts {
+            if let Statement::Write(write) = earlier {
+                queries.check_not_read_after(write)?;
+            }
+        }
+        returned.push(std::mem::take(&mut queries.returned));
+        sequences = std::mem::take(&mut queries.draws.used);
         let input = input_of(&statement)?;
         parts.push((statement, input));
         needs.extend(queries.resolver.needs.take());
         partition_uses.extend(queries.resolver.partition_uses.take());
-        tables.extend(&queries.reads.tables);
-        locks_rows |= queries.reads.locks_rows;
+        premises.add(queries.premises());
         reads_catalog |= queries.reads_catalog();
         parameter_types = queries.parameter_types();
         known_types = Some(queries.parameter_types_so_far());
@@ -88,8 +97,7 @@ pub fn bind(
         needs,
         partition_uses,
         reads_catalog,
-        tables,
-        locks_rows,
+        premises,
     })
 }
 
@@ -104,7 +112,7 @@ struct Visible {
 fn bind_links(
     binder: &mut QueryBinder,
     links: &[Link],
-    earlier: &[(Statement, Option<usize>)],
+    (earlier, returned): (&[(Statement, Option<usize>)], &[Vec<Traits>]),
 ) -> Result<Vec<Visible>> {
     let (mut visible, mut writes) = (Vec::new(), earlier.iter().enumerate());
     for link in links {
@@ -114,7 +122,7 @@ fn bind_links(
                 let Some((number, (Statement::Write(write), _))) = writes.next() else {
                     return Err(Error::internal("a write of a WITH has not been bound"));
                 };
-                binder.name_returned_rows((name, columns), number, write)?;
+                binder.name_returned_rows((name, columns), number, (write, &returned[number]))?;
                 (!write.returning.is_empty(), true)
             }
         };

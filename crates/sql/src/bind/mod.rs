@@ -48,7 +48,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
     on_large_stack(|| match parsed.syntax() {
         Syntax::Chain(chain) => chain::bind(parsed, chain, schema, environment, parameters),
         syntax => {
-            let (statement, queries) =
+            let (statement, mut queries) =
                 StatementBinder::bind((parsed, syntax), schema, environment, parameters, &mut |_| Ok(()))?;
             Ok(Bound {
                 statement,
@@ -56,8 +56,7 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
                 needs: queries.resolver.needs.take(),
                 partition_uses: queries.resolver.partition_uses.take(),
                 reads_catalog: queries.reads_catalog(),
-                tables: queries.reads.tables,
-                locks_rows: queries.reads.locks_rows,
+                premises: queries.premises(),
             })
         }
     })

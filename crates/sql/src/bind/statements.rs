@@ -42,6 +42,10 @@ impl<'a> StatementBinder<'a> {
             statement = binder.statement(syntax);
         }
         let mut statement = binder.queries.unless_draws_are_left(statement)?;
+        // All of a batch's statements would read one snapshot.
+        let is_batch = !binder.queries.batch().is_empty();
+        refuse(&[(is_batch && binder.queries.reads.calls_query, "a batch that calls a function with a query")])?;
+        binder.check_own_writes(&mut statement)?;
         binder.queries.check_populated()?;
         binder.queries.check_complete()?;
         binder.refuse_only(parsed)?;
@@ -110,6 +114,14 @@ impl<'a> StatementBinder<'a> {
             _ => DefinitionBinder::new(&mut self.queries).needs_of(statement)?,
         }
         Ok(())
+    }
+
+    fn check_own_writes(&self, statement: &mut Statement) -> Result<()> {
+        match statement {
+            Statement::Explain { statement, .. } => self.check_own_writes(statement),
+            Statement::Write(write) => self.queries.limit_own_writes(write),
+            _ => Ok(()),
+        }
     }
 
     fn check_policies(&self, statement: &Statement) -> Result<()> {

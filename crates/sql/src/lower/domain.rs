@@ -62,8 +62,7 @@ impl Builder {
         }
         // The subquery can tell 0.0 from -0.0, so the domain must too.
         let spelled = outer.iter().filter(|column| column.ty.has_equal_spellings());
-        let spellings: Vec<_> =
-            spelled.map(|&column| Expr::call(Function::Cast, [column.into()], Type::Text)).collect();
+        let spellings: Vec<_> = spelled.map(|&column| spelling(column)).collect();
         outer.extend(self.compute(left, spellings));
         self.make_rereadable(left)?;
         let known = self.never_null(left);
@@ -193,5 +192,13 @@ impl Builder {
             (std::mem::replace(&mut call.output, padded), tree::or_else(padded.into(), bigint(0)))
         });
         counts.collect()
+    }
+}
+
+/// A text that differs for equal values which are written differently. A cast would drop the padding of a `bpchar`.
+fn spelling(column: Column) -> Expr {
+    match column.ty.is_padded() {
+        true => expression::with_padding(column.into()),
+        false => Expr::call(Function::Cast, [column.into()], Type::Text),
     }
 }

@@ -27,7 +27,7 @@ use model::{
     logical::{Bound, Frame, Logical, Names, Window, WindowCall, WindowFunction},
 };
 pub use nulls::add_required;
-pub use sharing::correlated_recursion;
+pub use sharing::{correlated_recursion, passing};
 pub use subquery::{Question, Subquery};
 
 use crate::limits::{MAX_RELATIONS, too_complex};

@@ -65,8 +65,13 @@ impl Builder {
 
     /// Whether `plan` has a volatile function, be it in a shared result.
     pub fn draws(&self, plan: &Logical) -> bool {
+        tree::is_volatile(plan) || self.draws_once(plan)
+    }
+
+    /// Whether `plan` reads a volatile shared result, which is the same for all outer rows.
+    pub fn draws_once(&self, plan: &Logical) -> bool {
         let mut read = self.shared.iter().zip(readers_of(&self.shared, plan));
-        tree::is_volatile(plan) || read.any(|(it, readers)| readers > 0 && tree::is_volatile(&it.plan))
+        read.any(|(it, readers)| readers > 0 && tree::is_volatile(&it.plan))
     }
 
     /// The index that the next shared result will have.
@@ -239,7 +244,7 @@ pub struct Call {
 
 /// A condition that is always true and reads `arguments`. Under it, a call counts as reading those outer columns, and
 /// follows when they are renamed.
-fn passing(arguments: &[Column]) -> Option<Expr> {
+pub fn passing(arguments: &[Column]) -> Option<Expr> {
     let mentions = arguments.iter().map(|&column| tree::is_null(column.into()));
     let args: Vec<_> = [Expr::TRUE].into_iter().chain(mentions).collect();
     (!arguments.is_empty()).then(|| Expr::call(Function::Or, args, Type::Boolean))

@@ -42,6 +42,7 @@ mod tokens;
 mod types;
 mod users;
 mod view;
+mod word_order;
 
 use std::sync::Arc;
 

@@ -22,7 +22,7 @@ const AFTER_NAMES: &[&str] = &[
 pub fn keyword(before: &[TokenWithSpan], token: &Token, after: &[TokenWithSpan]) -> Option<Keyword> {
     let Token::Word(word) = token else { return None };
     let is_keyword = match word.keyword {
-        Keyword::QUALIFY => starts_condition(after),
+        Keyword::QUALIFY => starts_condition(after) || *nth(after, 0) == Token::LParen && follows_clause(before),
         Keyword::EXCLUDE => before.last().is_some_and(|last| last.token == Token::Mul),
         Keyword::PIVOT => matches!([0, 1, 2].map(|at| nth(after, at)), [Token::LParen, Token::Word(_), Token::LParen]),
         // Its own ASOF has another grammar. This word is the one that may stand before any kind of join.
@@ -42,6 +42,22 @@ pub fn ends_group_by(after: &[TokenWithSpan]) -> bool {
 
 fn nth(tokens: &[TokenWithSpan], at: usize) -> &Token {
     tokens.get(at).map_or(&Token::EOF, |it| &it.token)
+}
+
+/// Whether these tokens end in an alias or a condition, which neither another alias nor a call can follow.
+fn follows_clause(before: &[TokenWithSpan]) -> bool {
+    let is_name = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::NoKeyword);
+    let [.., second, last] = before else { return false };
+    let is_value = matches!(last.token, Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_));
+    let leads_to_no_table = is_name(&second.token)
+        || is_any(&second.token, &["as", "where", "by", "having", "and", "or"])
+        || matches!(
+            second.token,
+            Token::RParen | Token::Eq | Token::Neq | Token::Lt | Token::Gt | Token::LtEq | Token::GtEq
+        );
+    (is_value || is_name(&last.token))
+        && leads_to_no_table
+        && before.iter().rev().any(|it| is_any(&it.token, &["from"]))
 }
 
 fn starts_join(after: &[TokenWithSpan]) -> bool {

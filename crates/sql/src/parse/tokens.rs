@@ -131,6 +131,7 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         tokens.push(token);
     }
     super::depth::check_tokens(&tokens)?;
+    super::word_order::adjust(&mut tokens);
     Ok(tokens)
 }
 

@@ -75,6 +75,16 @@ impl Directory<'_> {
         crate::definition(&function, self.schema, &self.environment).unwrap_or_else(|_| function.sql.clone())
     }
 
+    /// The present name of the relation whose rows it returns.
+    fn returned_relation(&self, function: &View) -> Option<String> {
+        let (_, source) = function.returned_source()?;
+        let table = self.schema.table_by_origin(source.table?).map(|table| table.full_name());
+        let name = table.or_else(|| Some(self.schema.view_read_by(source)?.name.clone()))?;
+        let has_it = |schema: &&str| self.names.relations.contains_key(&FullName::new(schema, &name.name));
+        let is_visible = self.lookup_path().find(has_it) == Some(&name.schema);
+        Some(if is_visible { quote_ident(&name.name).into() } else { qualified(&name) })
+    }
+
     /// The table of the catalog that has the relation or the function.
     pub(super) fn class_of(&self, oid: u32) -> u32 {
         if self.names.functions.contains_key(&oid) { PG_PROC } else { PG_CLASS }
@@ -109,14 +119,15 @@ impl Directory<'_> {
             let has_it = |schema: &&str| self.schema.view(&FullName::new(schema, &function.name.name)).is_some();
             let is_visible = self.lookup_path().find(has_it) == Some(&function.name.schema);
             let shown = if is_visible { quote(function.function_name()) } else { full.clone() };
+            let result = || result(function, self.returned_relation(function), quote, ty);
             match map {
                 "function oid" => [full, shown].iter().dedup().try_for_each(|name| add(name, &oid)),
                 "function name" => add(&oid, &shown),
                 "function is visible" => add(&oid, &is_visible),
-                "function result" => add(&oid, &result(function, quote, ty)),
+                "function result" => add(&oid, &result()),
                 "function arguments" => add(&oid, &typed_names(&signature.parameters, quote, ty)),
                 "function definition" => {
-                    let text = create_function(function, (&full, "", &self.body(function)), quote, ty);
+                    let text = create_function(function, (&full, &result(), "", &self.body(function)), quote, ty);
                     add(&oid, &text.replacen("CREATE", "CREATE OR REPLACE", 1))
                 }
                 _ => Ok(()),

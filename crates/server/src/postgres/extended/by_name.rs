@@ -35,14 +35,25 @@ impl Connection {
                 let message = format!("wrong number of parameters for prepared statement \"{name}\"");
                 return Err(Error::new(SqlState::SYNTAX_ERROR, message));
             }
-            let values = self.values_of(arguments, &statement).await?;
-            let bytes = values.iter().map(|(value, _)| size_of_val(value) + expression::text_bytes(value)).sum();
-            let _held = self.session.memory().hold(bytes, "these parameters")?;
             let (mut statements, _memory) = self.read(&statement.text).await?;
             // The protocol can prepare anything, even an EXECUTE of its own name.
             let parsed = statements.pop().filter(|parsed| parsed.session_command().is_none());
             let parsed = parsed.ok_or_else(|| Error::unsupported("EXECUTE of this statement"))?;
-            self.execute_prepared(&statement, parsed, &values, formats, ends_batch).await
+            // An upsert that has lost a race runs again from the start, since its arguments may read tables too.
+            let mut retries = self.session.retries().filter(|_| parsed.may_run_again() && !arguments.is_empty());
+            loop {
+                let values = self.values_of(arguments, &statement).await?;
+                let bytes = values.iter().map(|(value, _)| size_of_val(value) + expression::text_bytes(value)).sum();
+                let _held = self.session.memory().hold(bytes, "these parameters")?;
+                let outcome =
+                    self.execute_prepared(&statement, parsed.clone(), &values, formats.clone(), ends_batch).await;
+                match (outcome, &mut retries) {
+                    (Err(error), Some(retries)) => {
+                        self.wire.while_connected(self.session.before_retry(retries, error)).await?
+                    }
+                    (outcome, _) => return outcome,
+                }
+            }
         };
         execute.boxed()
     }
@@ -79,7 +90,7 @@ impl Connection {
         let list = Vec::from_iter(arguments.iter().zip(&statement.parameters).map(cast)).join(", ");
         let (query, _memory) = self.read(&format!("SELECT {list}")).await?;
         let Outcome::Rows { columns, batches } =
-            self.wire.while_connected(self.session.execute(&query[0], &[])).await?
+            self.wire.while_connected(self.session.execute_for_arguments(&query[0])).await?
         else {
             return Err(Error::internal("a query gave no rows"));
         };

@@ -165,7 +165,7 @@ impl DefinitionBinder<'_, '_> {
     ) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
         references.extend((!removal.names.is_empty()).then_some(Reference::Constant));
         match takes_a_type {
-            true => Box::new(self.schema.views().inspect(|_| interrupt::poll())),
+            true => Box::new(self.schema.views_of_all_sessions().inspect(|_| interrupt::poll())),
             false => self.schema.views_referring(references),
         }
     }

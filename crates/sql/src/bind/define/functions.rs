@@ -6,6 +6,7 @@ use itertools::Itertools;
 use model::{
     Error, Result, SqlState, TableColumn, Type, View,
     functions::{NAME_ENDING, Returns, Signature},
+    temporary::is_temporary,
 };
 use sqlparser::ast::DataType;
 
@@ -23,6 +24,8 @@ const MAX_FUNCTION_PARAMETERS: usize = 100;
 pub struct Head {
     pub signature: Arc<Signature>,
     pub result: Vec<TableColumn>,
+    /// The table or view whose rows it returns.
+    pub source: Option<Name>,
     /// As in PostgreSQL, a quoted body reads a literal such as `'today'` at each call, and in the caller's time zone.
     pub reads_times_anew: bool,
 }
@@ -66,7 +69,7 @@ impl DefinitionBinder<'_, '_> {
         let name = self.resolver().new_name(&definition.name)?;
         self.resolver().check_permanent_schema(&name.schema, "a function in")?;
         let parameters = self.typed_names(&definition.parameters)?;
-        let (returns, result) = self.result(name.name.trim_end_matches(NAME_ENDING), &definition.result)?;
+        let (returns, result, source) = self.result(name.name.trim_end_matches(NAME_ENDING), definition)?;
         let invalid = |message: String| fail(SqlState::INVALID_FUNCTION_DEFINITION, message);
         if parameters.len() > MAX_FUNCTION_PARAMETERS {
             let message = format!("functions cannot have more than {MAX_FUNCTION_PARAMETERS} arguments");
@@ -80,7 +83,7 @@ impl DefinitionBinder<'_, '_> {
             if !or_replace {
                 let message = format!("function \"{}\" already exists with same argument types", old.function_name());
                 return fail(SqlState::DUPLICATE_FUNCTION, message);
-            } else if old.properties.signature.as_ref().map(|it| it.returns) != Some(returns) || old.columns != result {
+            } else if !returns_the_same(&self.resolver().with_present_result(old.clone()), returns, &result) {
                 return invalid("cannot change return type of existing function".into());
             }
         }
@@ -96,7 +99,7 @@ impl DefinitionBinder<'_, '_> {
         };
         let signature = Arc::new(Signature { parameters, returns, volatility, is_strict });
         let reads_times_anew = definition.is_quoted && definition.written.is_none();
-        self.create_view_or_function(&view, Some(&Head { signature, result, reads_times_anew }))
+        self.create_view_or_function(&view, Some(&Head { signature, result, source, reads_times_anew }))
     }
 
     /// As in PostgreSQL, lengths and scales are dropped.
@@ -104,24 +107,43 @@ impl DefinitionBinder<'_, '_> {
         written.iter().map(|(name, ty)| Ok(unmodified(name, self.queries.type_written(ty)?))).collect()
     }
 
-    fn result(&self, function: &str, written: &FunctionResult) -> Result<(Returns, Vec<TableColumn>)> {
+    /// With the relation whose rows it returns, if it does.
+    fn result(
+        &self,
+        function: &str,
+        definition: &FunctionDefinition,
+    ) -> Result<(Returns, Vec<TableColumn>, Option<Name>)> {
         let one = |ty: &DataType| self.typed_names(&[(function.into(), ty.clone())]);
-        match written {
-            FunctionResult::Value(ty) => Ok((Returns::Value, one(ty)?)),
-            FunctionResult::Table(columns) => Ok((Returns::Table, self.typed_names(columns)?)),
-            // The rows of a table, with the columns that it has now.
-            FunctionResult::SetOf(ty @ DataType::Custom(name, _))
-                if one(ty).is_err()
-                    && let Some((_, named)) = self.resolver().look_up(&Name::new(name)?) =>
-            {
-                Ok((
-                    Returns::Table,
-                    named.visible_columns().iter().map(|(_, it)| unmodified(&it.name, it.ty)).collect(),
-                ))
+        let ty = match &definition.result {
+            FunctionResult::Value(ty) => return Ok((Returns::Value, one(ty)?, None)),
+            FunctionResult::Table(columns) => return Ok((Returns::Table, self.typed_names(columns)?, None)),
+            FunctionResult::SetOf(ty) => ty,
+        };
+        let mut resolver = self.queries.apart().resolver;
+        resolver.listed_sources.clone_from(&definition.sources);
+        if let DataType::Custom(written, _) = ty
+            && one(ty).is_err()
+            && let name = Name::new(written)?
+            && let Ok((source, named)) = resolver.source(&name)
+        {
+            let known =
+                named.visible_columns().into_iter().filter_map(|(at, it)| Some((source.columns.get(at)?, it.ty)));
+            if source.table.is_none() || is_temporary(&source.name.schema) || !self.schema.follows_returned_rows() {
+                return Ok((Returns::Table, known.map(|(name, ty)| unmodified(name, ty)).collect(), None));
             }
-            FunctionResult::SetOf(ty) => Ok((Returns::SetOfValues, one(ty)?)),
+            let columns = known.map(|(name, ty)| TableColumn { name: name.clone(), ty, not_null: false });
+            return Ok((Returns::RowsOfSource, columns.collect(), Some(name)));
         }
+        Ok((Returns::SetOfValues, one(ty)?, None))
     }
+}
+
+/// Earlier releases stored `SETOF t` as a TABLE.
+fn returns_the_same(old: &View, returns: Returns, result: &[TableColumn]) -> bool {
+    let plain = |columns: &[TableColumn]| columns.iter().map(|it| unmodified(&it.name, it.ty)).collect_vec();
+    let before = old.properties.signature.as_ref().map(|it| it.returns);
+    (before == Some(returns) || (before, returns) == (Some(Returns::Table), Returns::RowsOfSource))
+        && plain(&old.columns) == plain(result)
 }
 
 fn unmodified(name: &str, ty: Type) -> TableColumn {

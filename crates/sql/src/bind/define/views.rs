@@ -53,6 +53,9 @@ impl DefinitionBinder<'_, '_> {
         binder.environment = Environment { now, statement_start: now, time_zone, literal_clock, ..binder.environment };
         let signature = head.map(|head| head.signature.clone());
         binder.arguments = signature.as_ref().map(|signature| binder.stand_ins_for(&name, signature));
+        if let Some(name) = head.and_then(|head| head.source.as_ref()) {
+            binder.resolver.source(name)?;
+        }
         let mut rows = binder.query(query)?;
         head.iter().try_for_each(|head| binder.as_result(&mut rows, &head.result))?;
         self.resolver().has_found_partitioned.set(binder.resolver.has_found_partitioned.get());

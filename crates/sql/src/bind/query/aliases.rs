@@ -1,10 +1,13 @@
 //! The aliases of a select list, as names in its later items and in QUALIFY. Any column of the same name wins.
 
+use std::ops::ControlFlow;
+
 use itertools::Itertools;
 use model::{Error, Expr, Result, SqlState, logical::Logical};
 use sqlparser::ast;
 
-use super::{QueryBinder, deferred::Work, fail, refuse, scope::Clause};
+use super::{QueryBinder, asof_join::alias_of, deferred::Work, fail, refuse, scope::Clause};
+use crate::parse::identifier;
 
 pub struct Alias {
     pub name: String,
@@ -57,6 +60,27 @@ impl QueryBinder<'_> {
             return fail(SqlState::GROUPING_ERROR, "aggregate function calls cannot contain window function calls");
         }
         aliases.into_iter().for_each(|alias| outputs[alias.position].1 = alias.value);
+        Ok(())
+    }
+
+    /// In `FROM t QUALIFY (latest)`, PostgreSQL sees an alias with a list of columns, and so has the parser.
+    pub fn check_qualify_is_no_alias(&self, select: &ast::Select) -> Result<()> {
+        let last = select.from.last().map(|item| item.joins.last().map_or(&item.relation, |join| &join.relation));
+        let is_qualify = |it: &ast::TableAlias| {
+            !it.explicit && it.columns.len() == 1 && it.name.quote_style.is_none() && identifier(&it.name) == "qualify"
+        };
+        let find_window = |part: &ast::Expr| match part {
+            ast::Expr::Function(call) if call.over.is_some() => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        if last.and_then(alias_of).is_some_and(is_qualify)
+            && ast::visit_expressions(&select.projection, find_window).is_break()
+            && !self.is_in_stored_text()
+        {
+            let message = "QUALIFY could start the clause, or be the alias of the table before it";
+            return Err(Error::new(SqlState::SYNTAX_ERROR, message)
+                .with_hint("Leave out the brackets after it. For the alias, write AS qualify."));
+        }
         Ok(())
     }
 

@@ -41,7 +41,7 @@ impl QueryBinder<'_> {
                 }
                 ControlFlow::Continue(())
             });
-            may_be_asof = has_inequality(condition);
+            may_be_asof = may_have_inequality(condition);
             let has_query = ast::visit_relations(condition, |_| ControlFlow::Break(())).is_break();
             qualifiers.retain(|name| !has_query || name == "asof");
         }
@@ -115,11 +115,20 @@ impl QueryBinder<'_> {
     }
 }
 
-fn has_inequality(condition: &ast::Expr) -> bool {
-    use ast::BinaryOperator::{And, Gt, GtEq, Lt, LtEq};
+/// In any spelling. A call may be of a function in SQL that compares.
+fn may_have_inequality(condition: &ast::Expr) -> bool {
+    use ast::{BinaryOperator::*, Expr as E};
     match unnested(condition) {
-        ast::Expr::BinaryOp { left, op: And, right } => has_inequality(left) || has_inequality(right),
-        other => matches!(other, ast::Expr::BinaryOp { op: Gt | GtEq | Lt | LtEq, .. }),
+        E::BinaryOp { left, op: And, right } => may_have_inequality(left) || may_have_inequality(right),
+        E::BinaryOp { op, .. } => {
+            matches!(op, Gt | GtEq | Lt | LtEq | Overlaps | Custom(_) | PGCustomBinaryOperator(_))
+        }
+        E::UnaryOp { expr, .. } | E::IsTrue(expr) | E::IsNotTrue(expr) | E::IsFalse(expr) | E::IsNotFalse(expr) => {
+            may_have_inequality(expr)
+        }
+        other => {
+            matches!(other, E::Between { .. } | E::Function(_) | E::Case { .. } | E::AnyOp { .. } | E::AllOp { .. })
+        }
     }
 }
 
@@ -128,7 +137,7 @@ fn other_condition() -> Error {
         .with_hint("Filter the side in a subquery, or the result in WHERE.")
 }
 
-fn alias_of(factor: &ast::TableFactor) -> Option<&ast::TableAlias> {
+pub fn alias_of(factor: &ast::TableFactor) -> Option<&ast::TableAlias> {
     use ast::TableFactor::*;
     match factor {
         Table { alias, .. }

@@ -106,7 +106,8 @@ impl QueryBinder<'_> {
             format_clause,
             pipe_operators,
         } = query;
-        self.note_locks(locks)?;
+        let inherited = std::mem::take(&mut self.locks.inherited);
+        let locked = self.with_locks(inherited, locks)?;
         refuse(&[
             (for_clause.is_some(), "FOR XML, JSON or BROWSE"),
             (settings.is_some() || format_clause.is_some() || !pipe_operators.is_empty(), "another dialect's clause"),
@@ -114,14 +115,20 @@ impl QueryBinder<'_> {
         let ending = outer.with_those_of(query)?;
         let (order, visible) = (ending.order.unwrap_or_default(), self.ctes.len());
         with.iter().try_for_each(|with| self.with(with))?;
+        let enclosing = std::mem::replace(&mut self.locks.current, locked);
         let rows = match &**body {
-            ast::SetExpr::Query(inner) => self.query_with_ending(inner, ending)?,
-            ast::SetExpr::Select(select) => self.select(select, order).and_then(|rows| self.limit(rows, ending))?,
+            ast::SetExpr::Query(inner) => {
+                self.locks.inherited = self.locks.current.clone();
+                self.query_with_ending(inner, ending)
+            }
+            ast::SetExpr::Select(select) => self.select(select, order).and_then(|rows| self.limit(rows, ending)),
             other => {
-                let rows = self.set_expr(other).and_then(|rows| self.order_outputs(rows, order, other))?;
-                self.limit(rows, ending)?
+                let rows = self.set_expr(other).and_then(|rows| self.order_outputs(rows, order, other));
+                rows.and_then(|rows| self.limit(rows, ending))
             }
         };
+        self.locks.current = enclosing;
+        let rows = rows?;
         self.ctes.truncate(visible);
         Ok(rows)
     }

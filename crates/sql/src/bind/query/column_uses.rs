@@ -16,6 +16,7 @@ pub struct ColumnUses {
 
 impl QueryBinder<'_> {
     pub fn note_scan(&mut self, table: &Table, columns: &[(usize, Column)]) {
+        self.own_writes.note_scan(table, columns);
         if let Some(uses) = self.notes.column_uses.as_mut().filter(|uses| uses.origin == table.origin) {
             uses.scanned.extend(columns.iter().filter(|(at, _)| *at == uses.position).map(|(_, column)| column));
         }
@@ -49,6 +50,7 @@ impl QueryBinder<'_> {
 
     pub fn note_named(&mut self, column: Column) {
         self.need_for_named(column);
+        self.own_writes.note_named(column);
         let position =
             |(at, (_, columns)): (usize, &(_, Vec<_>))| Some((at, columns.iter().position(|it| *it == column)?));
         let Some((at, position)) = self.unread.iter().enumerate().find_map(position) else { return };

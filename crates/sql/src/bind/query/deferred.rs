@@ -3,6 +3,7 @@
 //! While an expression is bound, nobody knows yet whether it runs before or after its block's aggregation. So such
 //! a part is only a placeholder column, until `resolve` is told which rows it is evaluated for.
 
+use expression::marks::without_bodies;
 use model::{Column, Comparison, Expr, Function, Result, logical::Logical};
 
 use super::{QueryBinder, guards::Guarded};
@@ -23,6 +24,8 @@ pub struct Deferred {
 #[derive(Clone)]
 pub enum Work {
     Subquery(Subquery),
+    /// A function whose body is a query. That reads each of these columns as an outer one, in place of its expression.
+    Call(Vec<(Column, Expr)>, Subquery),
     /// An expression that is mentioned several times and must be evaluated once.
     Once(Expr),
     /// A function in the select list that gives several rows.
@@ -37,8 +40,11 @@ impl QueryBinder<'_> {
             self.builder.draw_once(plan);
         }
         let ty = match &work {
-            Work::Subquery(Subquery { question: Question::Any(expr), .. }) | Work::Once(expr) => expr.ty(),
-            Work::Subquery(Subquery { question: Question::Value(column), .. }) => column.ty,
+            Work::Subquery(subquery) | Work::Call(_, subquery) => match &subquery.question {
+                Question::Any(test) => test.ty(),
+                Question::Value(column) => column.ty,
+            },
+            Work::Once(expr) => expr.ty(),
             Work::Set(column) => column.ty,
         };
         let placeholder = self.builder.names.column(name, ty);
@@ -79,6 +85,11 @@ impl QueryBinder<'_> {
             None => vec![column],
             Some(Work::Once(expr)) => self.reads(expr),
             Some(Work::Set(column)) => self.reads(&column.set),
+            Some(Work::Call(arguments, body)) => {
+                let mut read = tree::outer_columns(&body.plan);
+                read.retain(|column| arguments.iter().all(|it| it.0 != *column));
+                read.into_iter().chain(arguments.iter().flat_map(|it| self.reads(&it.1))).collect()
+            }
             Some(Work::Subquery(Subquery { plan, question: Question::Value(_) })) => tree::outer_columns(plan),
             Some(Work::Subquery(Subquery { plan, question: Question::Any(test) })) => {
                 let (own, mut read) = (tree::delivered(plan), self.reads(test));
@@ -109,7 +120,12 @@ impl QueryBinder<'_> {
     /// Adds to `plan` what the placeholders of `expr` need, and returns `expr` without them.
     pub fn resolve(&mut self, plan: &mut Logical, mut expr: Expr) -> Result<Expr> {
         self.attach_sets(plan, [&expr])?;
-        self.guard_subqueries(plan, &mut expr, &[]);
+        self.guard_placeholders(plan, &mut expr)?;
+        self.resolve_as_it_is(plan, expr)
+    }
+
+    /// For an expression whose placeholders have their guards.
+    pub fn resolve_as_it_is(&mut self, plan: &mut Logical, mut expr: Expr) -> Result<Expr> {
         for placeholder in self.placeholders(&expr) {
             expr = self.resolve_one(plan, expr, placeholder, false)?;
         }
@@ -153,6 +169,10 @@ impl QueryBinder<'_> {
         let value = match work {
             Work::Once(expr) => return Ok(self.compute(plan, vec![expr])?[0].into()),
             Work::Set(_) => return Err(model::Error::unsupported("a set-returning function in this place")),
+            Work::Call(arguments, body) => {
+                let subquery = self.with_arguments(plan, arguments, body)?;
+                return self.attach(plan, Work::Subquery(subquery), in_filter);
+            }
             Work::Subquery(subquery) => match self.instantiate(plan, &subquery)? {
                 (inner, Question::Value(column)) => self.builder.scalar(plan, inner, column)?,
                 (inner, Question::Any(test)) => self.builder.any(plan, inner, test, in_filter)?,
@@ -160,6 +180,18 @@ impl QueryBinder<'_> {
         };
         // Lowering may write an operand out several times, and operands may be subqueries in turn.
         Ok(if tree::size(&value) > MAX_INLINED_NODES { self.builder.compute(plan, [value])[0].into() } else { value })
+    }
+
+    /// The body of a `Work::Call`, over new columns of `plan` that hold its arguments.
+    pub fn with_arguments(
+        &mut self,
+        plan: &mut Logical,
+        arguments: Vec<(Column, Expr)>,
+        mut body: Subquery,
+    ) -> Result<Subquery> {
+        let (parameters, values): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
+        tree::rename(&mut body.plan, &parameters.into_iter().zip(self.compute(plan, values)?).collect());
+        Ok(body)
     }
 
     /// A copy of `subquery`, whose test no longer has placeholders.
@@ -186,7 +218,7 @@ impl QueryBinder<'_> {
     /// The rows of `plan` for which `condition` holds.
     pub fn filter(&mut self, plan: Logical, condition: Expr) -> Result<Logical> {
         let (with_subqueries, plain): (Vec<_>, Vec<_>) =
-            condition.conjuncts().into_iter().partition(|part| !self.placeholders(part).is_empty());
+            without_bodies(condition).conjuncts().into_iter().partition(|part| !self.placeholders(part).is_empty());
         if with_subqueries.is_empty() {
             return Ok(tree::filter(plan, plain));
         }
@@ -209,7 +241,7 @@ impl QueryBinder<'_> {
                 }
                 plan = tree::filter(plan, std::mem::take(&mut correlated));
             }
-            self.guard_subqueries(&mut plan, &mut part, &[]);
+            self.guard_placeholders(&mut plan, &mut part)?;
             plan = match self.as_any(&part) {
                 Some((subquery, negated)) => match self.instantiate(&mut plan, &subquery)? {
                     (inner, Question::Any(test)) => self.builder.require(plan, inner, test, negated)?,

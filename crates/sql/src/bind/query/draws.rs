@@ -35,6 +35,12 @@ pub struct State {
     pub meant: Option<Found>,
     /// Whether that default, or a CHECK, is being defined.
     pub is_defining: bool,
+    pub used: Used,
+}
+
+/// By the whole statement so far, with the writes in its WITH.
+#[derive(Clone, Default)]
+pub struct Used {
     /// Whether the statement has called `currval` or `lastval`, and for what.
     recalled: Vec<Option<SequenceId>>,
     drawn: Vec<SequenceId>,
@@ -96,7 +102,7 @@ impl QueryBinder<'_> {
         let (column, session) =
             (self.builder.names.column("nextval()", Type::BigInt), self.environment.last_values.clone());
         self.draws.pending.push((column, Draw { owner, position: id.position, sets, session, only_where: None }));
-        self.draws.drawn.push(id);
+        self.draws.used.drawn.push(id);
         column.into()
     }
 
@@ -132,7 +138,9 @@ impl QueryBinder<'_> {
     }
 
     fn recall(&mut self, sequence: Option<SequenceId>, what: &str) -> Result<Expr> {
-        self.draws.recalled.push(sequence);
+        self.draws.used.recalled.retain(|it| *it != sequence);
+        self.draws.used.recalled.push(sequence);
+        self.draws.used.check()?;
         match self
             .environment
             .last_values
@@ -150,7 +158,7 @@ impl QueryBinder<'_> {
         let inner = State { meant: self.draws.meant.take(), is_defining: true, ..State::default() };
         let outer = std::mem::replace(&mut self.draws, inner);
         let bound = bind(self);
-        let State { mut pending, recalled, drawn, .. } = std::mem::replace(&mut self.draws, outer);
+        let State { mut pending, used: Used { recalled, drawn }, .. } = std::mem::replace(&mut self.draws, outer);
         refuse(&[
             (
                 !recalled.is_empty() || pending.iter().any(|it| it.1.sets.is_some()),
@@ -213,13 +221,29 @@ impl QueryBinder<'_> {
 
     /// A placeholder in the wrong place may also have caused an internal error.
     pub fn unless_draws_are_left<T>(&self, bound: Result<T>) -> Result<T> {
-        let State { pending, recalled, drawn, .. } = &self.draws;
+        let State { pending, used, .. } = &self.draws;
         if !pending.is_empty() && bound.as_ref().err().is_none_or(|error| error.state == SqlState::INTERNAL_ERROR) {
             return Err(misplaced());
         }
-        let is_outdated =
-            recalled.iter().cartesian_product(drawn).any(|(read, drawn)| read.is_none_or(|it| it == *drawn));
-        refuse(&[(is_outdated, "currval or lastval in a statement that draws from the same sequence")]).and(bound)
+        used.check().and(bound)
+    }
+
+    /// Whether `expr` needs a value that is still to be drawn.
+    pub fn draws_for(&self, expr: &Expr) -> bool {
+        !self.draws.pending.is_empty()
+            && self.reads(expr).iter().any(|read| self.draws.pending.iter().any(|it| it.0 == *read))
+    }
+}
+
+impl Used {
+    /// What is recalled is a constant, from before the statement.
+    fn check(&self) -> Result<()> {
+        let is_drawn = |read: &Option<SequenceId>| self.drawn.iter().any(|drawn| read.is_none_or(|it| it == *drawn));
+        match self.recalled.iter().any(is_drawn) {
+            true => Err(Error::unsupported("currval or lastval in a statement that draws from the same sequence")
+                .with_hint("Take the value from RETURNING, or use a second statement.")),
+            false => Ok(()),
+        }
     }
 }
 

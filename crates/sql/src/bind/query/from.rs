@@ -96,6 +96,7 @@ impl QueryBinder<'_> {
             ast::TableFactor::Derived { lateral, subquery, alias, sample } => {
                 refuse(&[(sample.is_some(), "TABLESAMPLE")])?;
                 let visible = if *lateral { to_left.clone() } else { Scope::default() };
+                self.pass_lock_on(&alias.as_ref().map(|alias| identifier(&alias.name)).unwrap_or_default());
                 let rows = self.within(visible, IN_FROM, |binder| binder.query(subquery))?;
                 self.relation(rows, "", alias)
             }
@@ -129,6 +130,7 @@ impl QueryBinder<'_> {
         }
         let (source, named) = self.resolver.source_or_sequence(name)?;
         let need = self.need_to_scan(&named);
+        self.need_to_lock(&named, &label);
         self.note_source(&named);
         self.respell(written, alias.as_ref(), &source, &named);
         let visible = named.visible_columns();
@@ -147,7 +149,7 @@ impl QueryBinder<'_> {
             .properties()
             .enforced_keys()
             .next()
-            .filter(|it| it.1.kind == model::KeyKind::Primary)
+            .filter(|it| it.1.kind == model::KeyKind::Primary && matches!(named, Named::Table(_)))
             .map(|it| it.1.columns.clone());
         let mut relation = match named {
             Named::Table(table) => {
@@ -184,6 +186,7 @@ impl QueryBinder<'_> {
                 self.labelled(Logical::Values { columns, rows: Vec::new() }, fields, label, alias)?
             }
             Named::View(view) => {
+                self.pass_lock_on(&label);
                 let mut rows = self.view(view)?;
                 // A partition's columns may have been renamed since this text was written.
                 izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
@@ -198,9 +201,10 @@ impl QueryBinder<'_> {
         tables[0].row = izip!(names, &*fields).map(|(name, field)| Field { name, ..*field }).collect();
         [fields, &mut tables[0].fields].into_iter().for_each(|fields| fields.truncate(known));
         relation.scope.tables[0].schema = alias.is_none().then_some(source.name.schema);
-        if let (Some(key), Some(origin), Logical::Scan { columns, .. }) = (primary_key, source.table, &relation.plan) {
-            let column = |at: &usize| columns.iter().find(|(own, _)| own == at).map(|&(_, column)| column);
-            relation.scope.tables[0].primary_key = Some(origin).zip(key.iter().map(column).collect());
+        if let (Some(key), Some(origin)) = (primary_key, source.table) {
+            let item = &mut relation.scope.tables[0];
+            let column = |at: &usize| positions.iter().position(|own| own == at).map(|place| item.row[place].column);
+            item.primary_key = Some(origin).zip(key.iter().map(column).collect());
         }
         Ok(relation)
     }
@@ -222,6 +226,15 @@ impl QueryBinder<'_> {
             let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(arguments(args)?))?;
             return self.rows_of_sql_function(called, args, with_ordinality, alias)?.ok_or(error);
         }
+        if self.has_namesake(called)
+            && let Ok(args) = arguments(args)
+            && let Some(args) =
+                self.within(to_left.clone(), IN_FROM, |binder| binder.arguments_of_namesake(called, args))?
+            && let Some(relation) = self.rows_of_sql_function(called, args, with_ordinality, alias)?
+        {
+            return Ok(relation);
+        }
+        self.reads.premises.reads_definitions |= describes;
         let name = written.name;
         if let Some(files) = self.files_in_from(&name, args, alias)? {
             self.note_read_as_caller();

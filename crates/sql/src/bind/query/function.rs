@@ -4,7 +4,7 @@ use expression::Coercion;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 use sqlparser::ast;
 
-use super::{QueryBinder, aggregate, expr::unnested, fail, ordered_set, refuse, window};
+use super::{QueryBinder, aggregate, expr::unnested, fail, ordered_set, refuse, sql_functions::is_no_built_in, window};
 use crate::parse::{Name, type_named};
 
 pub struct Call<'e> {
@@ -96,17 +96,55 @@ impl QueryBinder<'_> {
             return self.qualified_call(function);
         }
         let call = Call::new(function)?;
+        let is_plain = call.over.is_none() && call.null_treatment.is_none() && call.aggregate_syntax().is_none();
+        if !is_plain || function.args == ast::FunctionArguments::None || !self.has_namesake(&function.name) {
+            return self.built_in_call(function, &call, None);
+        }
+        // A built-in function may take a whole row, which no user's does.
+        let Some(args) = self.arguments_unless_rows(&call.args)? else {
+            return self.built_in_call(function, &call, None);
+        };
+        if !self.prefers_namesake(&function.name, &args)? {
+            match self.built_in_call(function, &call, Some(args.clone())) {
+                Err(error) if is_no_built_in(&error) || error.state == SqlState::WRONG_OBJECT_TYPE => {
+                    if self.best_function(&Name::new(&function.name)?, &args).is_err() {
+                        return Err(error);
+                    }
+                }
+                built_in => return built_in,
+            }
+        }
+        self.value_of_sql_function(&function.name, args.clone())?
+            .map_or_else(|| no_such_function(&call.name, &args), Ok)
+    }
+
+    fn arguments_unless_rows(&mut self, args: &[&ast::Expr]) -> Result<Option<Vec<Expr>>> {
+        (!args.iter().any(|arg| self.is_row(arg))).then(|| self.exprs(args.iter().copied())).transpose()
+    }
+
+    /// For a call in FROM. None if it goes to a built-in function.
+    pub fn arguments_of_namesake(
+        &mut self,
+        name: &ast::ObjectName,
+        args: Vec<&ast::Expr>,
+    ) -> Result<Option<Vec<Expr>>> {
+        let Some(args) = self.arguments_unless_rows(&args)? else { return Ok(None) };
+        Ok(self.prefers_namesake(name, &args)?.then_some(args))
+    }
+
+    /// `bound` has the arguments, if they have been bound already. An aggregate binds them in its own way.
+    fn built_in_call(&mut self, function: &ast::Function, call: &Call, bound: Option<Vec<Expr>>) -> Result<Expr> {
         let name = call.name.as_str();
         refuse(&[(OTHER_AGGREGATES.contains(&name), &format!("the aggregate {name}"))])?;
-        ordered_set::check_syntax(&call)?;
+        ordered_set::check_syntax(call)?;
         if let Some(treatment) = call.null_treatment.filter(|_| !window::PICKING.contains(&name)) {
             return Err(Error::unsupported(format!("{treatment} in {name}")));
         }
         if let Some(over) = call.over {
-            return self.window_function(&call, over);
+            return self.window_function(call, over);
         }
         if call.within_group || aggregate::NAMES.contains(&name) {
-            return self.without_origins(|binder| binder.aggregate(&call));
+            return self.without_origins(|binder| binder.aggregate(call));
         }
         if window::NAMES.contains(&name) {
             return fail(SqlState::WRONG_OBJECT_TYPE, format!("window function {name} requires an OVER clause"));
@@ -116,12 +154,12 @@ impl QueryBinder<'_> {
             return fail(SqlState::WRONG_OBJECT_TYPE, message);
         }
         if name == "grouping" {
-            return self.grouping(&call);
-        } else if let Some(value) = self.sequence_function(&call)? {
+            return self.grouping(call);
+        } else if let Some(value) = self.sequence_function(call)? {
             return Ok(value);
         }
         let borrowed_type = call.args.first().filter(|_| name == "pg_typeof").and_then(|arg| catalog_type(arg));
-        let args = self.arguments(&call)?;
+        let args = bound.map_or_else(|| self.arguments(call), Ok)?;
         if let (Some(ty), [_]) = (borrowed_type, &args[..]) {
             return Ok(Expr::Literal(Value::Text(ty.into()), Type::Text));
         }

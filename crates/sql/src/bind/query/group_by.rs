@@ -57,6 +57,8 @@ pub struct Grouped {
     /// Each key, and each placeholder that has been seen, with what stands for it now.
     replacements: HashMap<Expr, Expr>,
     hidden: Columns,
+    /// How many bodies of functions enclose the part that is being looked at. No part of a body is a key.
+    bodies: isize,
 }
 
 type Sets = Vec<Vec<usize>>;
@@ -290,21 +292,26 @@ impl QueryBinder<'_> {
         let replacements = replacements
             .filter(|(key, _)| !is_typed_constant(key) && (set.is_some() || !matches!(key, Expr::Literal(..))))
             .collect();
-        Ok(Grouped { replacements, hidden })
+        Ok(Grouped { replacements, hidden, bodies: 0 })
     }
 
     /// `expr`, which was bound over an aggregation's input, over its result.
     pub fn regroup(&mut self, expr: &Expr, grouped: &mut Grouped) -> Result<Expr> {
-        if let Some(replacement) = grouped.replacements.get(expr) {
+        let may_be_key = grouped.bodies == 0 || matches!(expr, Expr::Column(_));
+        if let Some(replacement) = grouped.replacements.get(expr).filter(|_| may_be_key) {
             return Ok(replacement.clone());
         }
         match expr {
             Expr::Call { function, args, ty } => {
+                let entered = expression::marks::bodies_entered(*function, args);
+                grouped.bodies += entered;
                 let args = args.iter().map(|arg| match arg {
                     Expr::Literal(..) => Ok(arg.clone()),
                     _ => self.regroup(arg, grouped),
                 });
-                Ok(Expr::Call { function: *function, args: args.collect::<Result<_>>()?, ty: *ty })
+                let args = args.collect::<Result<_>>()?;
+                grouped.bodies -= entered;
+                Ok(Expr::Call { function: *function, args, ty: *ty })
             }
             Expr::Column(column) if grouped.hidden.contains(column) => {
                 let name = self.builder.names.of(*column);
@@ -322,10 +329,15 @@ impl QueryBinder<'_> {
 
     fn regroup_deferred(&mut self, placeholder: Column, grouped: &mut Grouped) -> Result<Expr> {
         let mut work = self.deferred[&placeholder].work.clone();
+        if let Work::Call(arguments, _) = &mut work {
+            for (_, value) in arguments {
+                *value = self.regroup(value, grouped)?;
+            }
+        }
         match &mut work {
             Work::Once(expr) => *expr = self.regroup(expr, grouped)?,
             Work::Set(column) => column.set = self.regroup(&column.set, grouped)?,
-            Work::Subquery(subquery) => {
+            Work::Subquery(subquery) | Work::Call(_, subquery) => {
                 let mut renaming = tree::Renaming::new();
                 for column in tree::outer_columns(&subquery.plan) {
                     if let Expr::Column(key) = self.regroup(&column.into(), grouped)? {

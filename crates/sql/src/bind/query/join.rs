@@ -68,7 +68,8 @@ impl QueryBinder<'_> {
         match constraint {
             None => {}
             Some(JoinConstraint::On(condition)) => {
-                let bind = |binder: &mut Self| binder.condition(condition, "JOIN/ON");
+                let bind =
+                    |binder: &mut Self| binder.condition(condition, "JOIN/ON").map(expression::marks::without_bodies);
                 on.push(self.within(scope.clone(), Clause::Plain("JOIN conditions"), bind)?);
             }
             Some(JoinConstraint::Using(columns)) => {
@@ -198,8 +199,8 @@ impl QueryBinder<'_> {
                 right = self.filter(right, part)?;
                 continue;
             }
-            self.guard_subqueries(&mut left, &mut part, &[]);
-            self.guard_subqueries(&mut right, &mut part, &[]);
+            self.guard_on_side(&mut left, &mut part)?;
+            self.guard_on_side(&mut right, &mut part)?;
             for placeholder in self.placeholders(&part) {
                 part = match sides(self, &placeholder.into(), [&left, &right]) {
                     [true, true] => part,

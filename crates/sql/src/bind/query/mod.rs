@@ -25,6 +25,7 @@ mod group_by;
 mod guards;
 mod join;
 mod json;
+mod locks;
 mod marks;
 mod naming;
 mod newer;
@@ -32,6 +33,8 @@ mod one_relation;
 mod ordered_set;
 mod origins;
 mod output;
+mod overloads;
+mod own_writes;
 mod parameters;
 mod past;
 mod pg_catalog;
@@ -79,7 +82,7 @@ use model::{Column, Expr, Result, Table, Type, dependencies::Needed, logical::Lo
 pub use naming::column_name;
 pub use output::rename_outputs;
 pub use respellings::{Respelling, Respellings, still_serves};
-pub use returned::returned_in;
+pub use returned::{Traits, returned_in};
 pub use scope::{Clause, Field, Scope};
 pub use steps::Returned;
 pub use stored_types::declared_type;
@@ -88,7 +91,7 @@ pub use views::{clock_at, literal_clock};
 pub use window::NAMES as WINDOW_FUNCTIONS;
 
 use super::{fail, refuse, resolve::Resolver};
-use crate::{Parameters, Schema, Step, limits::too_complex, lower::Builder};
+use crate::{Parameters, Premises, Schema, Step, limits::too_complex, lower::Builder};
 
 pub struct QueryBinder<'a> {
     pub schema: &'a dyn Schema,
@@ -123,7 +126,13 @@ pub struct QueryBinder<'a> {
     is_in_formula: bool,
     catalog: pg_catalog::State<'a>,
     pub reads: reads::Reads,
+    locks: locks::Locks,
+    pub own_writes: own_writes::OwnWrites,
+    /// For each column of its RETURNING.
+    pub returned: Vec<returned::Traits>,
     deferred: HashMap<Column, deferred::Deferred>,
+    /// The conditions that have become columns, to guard what is deferred.
+    computed_guards: HashMap<Expr, Column>,
     /// What a short text has been written out to: constants, parameters and views.
     written_out_bytes: usize,
 }
@@ -174,7 +183,11 @@ impl<'a> QueryBinder<'a> {
             is_in_formula: false,
             catalog: Default::default(),
             reads: Default::default(),
+            locks: Default::default(),
+            own_writes: Default::default(),
+            returned: Vec::new(),
             deferred: HashMap::new(),
+            computed_guards: HashMap::new(),
             written_out_bytes: 0,
         }
     }
@@ -194,6 +207,15 @@ impl<'a> QueryBinder<'a> {
 
     pub fn reads_catalog(&self) -> bool {
         self.catalog.is_read
+    }
+
+    pub fn premises(&mut self) -> Premises {
+        let reads_definitions = self.reads.premises.reads_definitions || self.catalog.is_consulted();
+        Premises {
+            reads_definitions,
+            reads_unversioned: self.reads.reads_as_caller,
+            ..std::mem::take(&mut self.reads.premises)
+        }
     }
 
     /// Counts what the statement grows by beyond its text, for which its node has made no room.

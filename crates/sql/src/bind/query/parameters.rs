@@ -177,8 +177,8 @@ impl QueryBinder<'_> {
         if let Some(arguments) = self.catalog.arguments.last() {
             return arguments.get(at).cloned().ok_or_else(missing);
         }
-        if let Some(arguments) = &self.arguments {
-            return arguments.numbered(at).ok_or_else(missing);
+        if self.arguments.is_some() {
+            return self.argument_at(at).ok_or_else(missing);
         }
         let Inference { given, types, stand_ins, .. } = &mut self.parameters;
         if let Parameters::Values(values) = given {

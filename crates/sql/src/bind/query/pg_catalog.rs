@@ -43,6 +43,13 @@ pub struct State<'a> {
     expanded: Option<Type>,
 }
 
+impl State<'_> {
+    /// Also by a function such as `to_regclass`.
+    pub fn is_consulted(&self) -> bool {
+        self.directory.is_some()
+    }
+}
+
 impl Relation {
     pub fn table_columns(&'static self) -> &'static [TableColumn] {
         self.columns.get_or_init(|| {

@@ -23,7 +23,10 @@ impl QueryBinder<'_> {
             return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
         }
         let row = self.row_of(&table, &alias);
-        let is_visible = self.policies_allow(&table, &row, Privileges::SELECT, false)?;
+        let mut is_visible = self.policies_allow(&table, &row, Privileges::SELECT, false)?;
+        if self.is_locked(&alias) {
+            is_visible = Expr::all([is_visible, self.policies_allow(&table, &row, Privileges::UPDATE, false)?]);
+        }
         let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
         let scan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
         self.masked(scan, is_visible, columns.into_iter().map(|(at, own)| (own, row[at])).collect())

@@ -3,11 +3,10 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use model::{Error, Materialized, Result, SqlState, Table, TableId};
-use sqlparser::ast;
+use model::{Error, Materialized, Result, SqlState, Table};
 
-use super::{QueryBinder, refuse};
-use crate::{bind::resolve::Named, quote_full_name};
+use super::QueryBinder;
+use crate::{Premises, bind::resolve::Named, quote_full_name};
 
 #[derive(Default)]
 pub struct Reads {
@@ -17,14 +16,15 @@ pub struct Reads {
     unpopulated: Option<String>,
     /// Whether the statement reads files or a view in `shardline`.
     pub reads_as_caller: bool,
-    pub tables: Vec<TableId>,
-    pub locks_rows: bool,
+    /// Whether it calls a function whose body is a query.
+    pub calls_query: bool,
+    pub premises: Premises,
 }
 
 impl QueryBinder<'_> {
     pub fn note_source(&mut self, named: &Named) {
         if let Named::Table(table) = named {
-            self.reads.tables.push(table.id);
+            self.reads.premises.tables.push(table.id);
         }
         match named {
             Named::System(_) => self.note_read_as_caller(),
@@ -35,12 +35,6 @@ impl QueryBinder<'_> {
             }
             _ => {}
         }
-    }
-
-    /// No row is locked. The commit checks all that the transaction has read instead, so OF and NOWAIT change nothing.
-    pub fn note_locks(&mut self, locks: &[ast::LockClause]) -> Result<()> {
-        self.reads.locks_rows |= !locks.is_empty() && self.resolver.defined_view.is_none();
-        refuse(&[(locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)), "SKIP LOCKED")])
     }
 
     pub fn note_read_as_caller(&mut self) {

@@ -8,24 +8,38 @@ use model::{
 };
 
 use super::{QueryBinder, Rows, rename_outputs};
-use crate::{Write, lower::tree};
+use crate::{
+    Write,
+    lower::{Scale, tree},
+};
 
 /// With the number of the write after it, this names the columns of such an input. That tells it from the input of a step.
 const COLUMN_NAME: &str = "\0returned by write ";
+
+/// What the binder of a write knows of a column that it returns, beyond its type.
+#[derive(Clone, Copy)]
+pub struct Traits {
+    pub scale: Option<Scale>,
+    pub is_in_c: bool,
+}
 
 impl QueryBinder<'_> {
     pub fn name_returned_rows(
         &mut self,
         (name, listed): (&str, &[String]),
         number: usize,
-        write: &Write,
+        (write, traits): (&Write, &[Traits]),
     ) -> Result<()> {
         let computed = write.steps.last().map_or(&[][..], |step| &step.query.output);
         let (mut columns, mut copies, mut outputs) = (Vec::new(), Vec::new(), Vec::new());
-        for ((own, declared), at) in &write.returning {
+        for (((own, _), at), Traits { scale, is_in_c }) in write.returning.iter().zip(traits) {
             let input = self.builder.names.column(format!("{COLUMN_NAME}{number}"), computed[*at].ty);
             let copy = self.builder.names.column(format!("{name}.{own}"), input.ty);
-            self.note_declared(matches!(declared, Type::Numeric(_)).then_some(copy).into_iter());
+            self.builder.note_scale(copy, scale.filter(|_| matches!(copy.ty, Type::Numeric(_))));
+            self.builder.in_c.extend(is_in_c.then_some(copy));
+            if let Type::Enum(id) = copy.ty.scalar() {
+                self.resolver.note_enum(id);
+            }
             columns.push(input);
             copies.push((copy, input.into()));
             outputs.push((own.clone(), copy.into()));

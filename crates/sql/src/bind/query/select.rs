@@ -28,6 +28,7 @@ type Outputs = Vec<(String, Expr)>;
 impl QueryBinder<'_> {
     pub fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Rows> {
         refuse_other_dialects(select)?;
+        self.check_qualify_is_no_alias(select)?;
         self.builder.count_relation()?;
         let is_of_exists = std::mem::take(&mut self.next_select_is_of_exists);
         let outer = std::mem::replace(&mut self.catalog.wanted, super::one_relation::wanted_in(select));
@@ -193,7 +194,8 @@ impl QueryBinder<'_> {
             if let Some((.., column)) = drawn.iter().find(|(own, ..)| *own == at) {
                 *output = column.clone();
             } else if shares && !drawn.is_empty() {
-                *output = output.replace(&mut |part| drawn.iter().find(|it| it.1 == *part).map(|it| it.2.clone()));
+                let value_of = |part: &Expr| drawn.iter().find(|it| it.1 == *part).map(|it| it.2.clone());
+                *output = expression::marks::replace_outside_bodies(output, &value_of);
             }
         }
         Ok(())

@@ -81,7 +81,7 @@ impl QueryBinder<'_> {
     /// Adds the sets of `expr` that `plan` lacks to `levels`, and says how deeply they are nested.
     fn find_sets(&self, plan: &Logical, expr: &Expr, levels: &mut Vec<Vec<(Column, SetColumn)>>) -> usize {
         let depth = |placeholder: Column| match &self.deferred[&placeholder].work {
-            Work::Subquery(Subquery { question: Question::Value(_), .. }) => 0,
+            Work::Subquery(Subquery { question: Question::Value(_), .. }) | Work::Call(..) => 0,
             _ if self.is_resolved(placeholder, plan) => 0,
             Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
                 self.find_sets(plan, inner, levels)
@@ -104,7 +104,7 @@ impl QueryBinder<'_> {
             Work::Once(inner) | Work::Subquery(Subquery { question: Question::Any(inner), .. }) => {
                 self.has_series(inner)
             }
-            Work::Subquery(_) => false,
+            Work::Subquery(_) | Work::Call(..) => false,
         })
     }
 

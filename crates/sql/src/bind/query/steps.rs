@@ -7,6 +7,7 @@ use sqlparser::ast;
 use super::{
     QueryBinder,
     decimals::decimal_types,
+    returned::Traits,
     scope::{Clause, Scope},
     stored_types::declared_type,
 };
@@ -37,14 +38,17 @@ impl QueryBinder<'_> {
         self.note_declared(scope.tables[0].fields.iter().map(|field| field.column));
         // The list must not see what only the other clauses may name, such as `excluded`.
         let enclosing = std::mem::take(&mut self.blocks);
+        self.own_writes.is_in_returning = true;
         let list = self.within(scope, Clause::Plain("RETURNING"), |binder| {
             let (mut outputs, scales) = binder.select_list(items)?;
             binder.end_aliases(&mut outputs)?;
             let (names, exprs): (Vec<_>, _) = outputs.into_iter().unzip();
             Ok((names, binder.compute(plan, exprs)?, scales))
         });
-        self.blocks = enclosing;
+        (self.blocks, self.own_writes.is_in_returning) = (enclosing, false);
         let (names, columns, scales) = list?;
+        let traits = |(column, &scale)| Traits { scale, is_in_c: self.builder.in_c.contains(column) };
+        self.returned = columns.iter().zip(&scales).map(traits).collect();
         let wants_decimals = self.environment.decimals;
         let query = &self.end_step(plan, [written, &columns].concat(), order)?.query;
         let decimals = wants_decimals.then(|| decimal_types(query));

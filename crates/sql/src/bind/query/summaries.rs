@@ -9,6 +9,7 @@ use super::{
     clauses::Order,
     function::{Call, no_such_function},
     refuse,
+    stored_types::declared_type,
 };
 use crate::lower::tree;
 
@@ -89,20 +90,21 @@ impl QueryBinder<'_> {
             return no_such_function("median", &args);
         }
         let value = self.typed(args.remove(0))?;
-        let ty = value.ty().unrounded();
+        let ty = declared_type(value.ty().unrounded(), self.written_scale(call.args[0], &value));
         expression::require_order(ty)?;
         let expr = self.once(tree::when(filter.unwrap_or(Expr::TRUE), value));
         let half = Expr::Literal(Value::Float(Float(0.5)), Double);
         let order = Order { expr, descending: false, nulls_first: false };
         let name = match ty {
-            SmallInt | Integer | BigInt | Real | Double | Interval | Time => "percentile_cont",
-            Numeric(_) | LongNumeric | Date | Timestamp | TimestampTz => {
+            SmallInt | Integer | BigInt | Interval | Time => "percentile_cont",
+            Real | Double | Numeric(_) | LongNumeric | Date | Timestamp | TimestampTz => {
                 let [low, high] = self.ends_of_percentile("median", level, order.expr, &half);
-                return expression::midpoint(low, high);
+                let [low, high] = [low, high].map(|end| self.cast(end, ty, Coercion::Implicit));
+                return expression::midpoint(low?, high?);
             }
             _ => "percentile_disc",
         };
         let median = self.ordered_set(name, level, vec![half], vec![order], None)?;
-        if matches!(ty, Real | Time) { self.cast(median, ty, Coercion::Explicit) } else { Ok(median) }
+        if ty == Time { self.cast(median, ty, Coercion::Explicit) } else { Ok(median) }
     }
 }

@@ -30,6 +30,7 @@ impl QueryBinder<'_> {
         view: Arc<View>,
         bind: impl FnOnce(&mut Self, &sqlparser::ast::Query) -> Result<T>,
     ) -> Result<T> {
+        let view = self.resolver.with_present_result(view);
         let arguments = view.properties.signature.as_ref().map(|signature| self.stand_ins_for(&view.name, signature));
         self.within_stored(view, arguments, bind)
     }
@@ -60,6 +61,7 @@ impl QueryBinder<'_> {
             self.environment.note_clock_read();
         }
         let readers_clock = std::mem::replace(&mut self.environment.literal_clock, clock);
+        self.reads.premises.views.push(view.name.clone());
         self.resolver.open_views.push(view);
         let outside = (std::mem::take(&mut self.blocks), std::mem::take(&mut self.ctes));
         let (callers, named) = (std::mem::replace(&mut self.arguments, arguments), self.named_ctes.len());

@@ -15,6 +15,7 @@ mod temporary;
 
 use std::{
     cell::{Cell, RefCell},
+    collections::HashMap,
     sync::Arc,
 };
 
@@ -55,6 +56,8 @@ pub struct Resolver<'a> {
     pub needs: RefCell<Vec<Need>>,
     pub partition_uses: RefCell<Vec<(TableId, PartitionUse)>>,
     pub has_found_partitioned: Cell<bool>,
+    /// For each name that the statement's own text has called: whether a user's function has it.
+    function_names: RefCell<HashMap<String, bool>>,
 }
 
 impl<'a> Resolver<'a> {
@@ -73,6 +76,7 @@ impl<'a> Resolver<'a> {
             needs: RefCell::default(),
             partition_uses: RefCell::default(),
             has_found_partitioned: false.into(),
+            function_names: RefCell::default(),
         }
     }
 }

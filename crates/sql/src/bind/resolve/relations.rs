@@ -16,7 +16,7 @@ use crate::{
     pg_catalog,
 };
 
-type LookUp<R> = fn(&R, &Name) -> Option<(FullName, Named)>;
+type LookUp<'l, R> = &'l dyn Fn(&R, &Name) -> Option<(FullName, Named)>;
 
 pub enum Named {
     Table(Arc<Table>),
@@ -125,16 +125,11 @@ impl Resolver<'_> {
 
     /// For an item of FROM: what it is, and how this text knows it.
     pub fn source(&mut self, name: &Name) -> Result<(ViewSource, Named)> {
-        self.source_by(name, Self::look_up)
+        self.source_by(name, &Self::look_up)
     }
 
     pub(super) fn source_by(&mut self, name: &Name, look_up: LookUp<Self>) -> Result<(ViewSource, Named)> {
         self.check_database(name)?;
-        let is_written = |full: &FullName, is_qualified: bool| {
-            // A view reads no temporary schema but its own.
-            let is_same = |schema: &String| *schema == full.schema || schema == ALIAS && is_temporary(&full.schema);
-            full.name == name.name && name.schema.as_ref().map_or(!is_qualified, |it| is_qualified && is_same(it))
-        };
         if self.is_in_catalog_view {
             let full = FullName::new("pg_catalog", &name.name);
             let named = self.find(&full).ok_or_else(|| no_such_relation(name))?;
@@ -142,11 +137,14 @@ impl Resolver<'_> {
             return Ok((ViewSource { name: full, is_qualified: false, table: None, columns }, named));
         }
         if let Some(view) = self.open_views.last() {
-            let found = view.sources_as_written().find(|(written, source)| is_written(written, source.is_qualified));
+            let found =
+                view.sources_as_written().find(|(written, source)| is_written(name, written, source.is_qualified));
             let found = found.and_then(|(written, source)| Some((source.called(written), self.bound_to(source)?)));
             return found.ok_or_else(|| no_such_relation(name));
         }
-        let listed = self.listed_sources.iter().find(|listed| is_written(&listed.name, listed.is_qualified));
+        // Functions of several schemas may go by one name.
+        let listed = self.listed_sources.iter().filter(|it| is_written(name, &it.name, it.is_qualified));
+        let listed = listed.find_or_first(|it| look_up(self, &it.meant).is_some());
         // A backup lists a view's sources unless they are in `public`, even if the catalog has one of that name.
         let is_in_public = self.defined_view.is_some()
             && self.schema.is_being_restored()
@@ -260,6 +258,13 @@ impl Resolver<'_> {
     pub fn names_a_part(&self, name: &FullName) -> bool {
         self.tables_with_part(name).any(|table| table.relation_parts().contains(&name.name))
     }
+}
+
+/// Whether `name` is how a text has written the source `full`.
+pub(super) fn is_written(name: &Name, full: &FullName, is_qualified: bool) -> bool {
+    // A view reads no temporary schema but its own.
+    let is_same = |schema: &String| *schema == full.schema || schema == ALIAS && is_temporary(&full.schema);
+    full.name == name.name && name.schema.as_ref().map_or(!is_qualified, |it| is_qualified && is_same(it))
 }
 
 pub fn only_of_parent(partition: &str) -> Error {

@@ -57,6 +57,7 @@ impl WriteBinder<'_, '_> {
             keys: crate::KeyUse::Adds,
             returning: Vec::new(),
             rounds: None,
+            if_several_rows: None,
         };
         Ok(Statement::Load(Box::new(Statement::Write(Box::new(insert)))))
     }

@@ -123,6 +123,7 @@ impl WriteBinder<'_, '_> {
         let mut new = row.iter().enumerate().map(kept).collect_vec();
         let positions = targets(table, Some(&names))?;
         self.queries.note_written(table, Privileges::UPDATE, &positions);
+        self.queries.own_writes.updated.extend(&positions);
         let cells = izip!(assignments.iter().map(|(_, cell)| cell), positions);
         self.queries.widen_for_row(table, cells.clone());
         for (cell, position) in cells {
@@ -205,6 +206,7 @@ impl WriteBinder<'_, '_> {
             keys,
             returning: returned,
             rounds: None,
+            if_several_rows: None,
         })))
     }
 

@@ -79,7 +79,16 @@ impl WriteBinder<'_, '_> {
         }
         let (steps, query) =
             (std::mem::take(&mut self.queries.steps), self.queries.builder.finish(plan, row, Vec::new())?);
-        Ok(Statement::Write(Box::new(Write { tag: "INSERT", table, steps, query, keys, returning, rounds })))
+        Ok(Statement::Write(Box::new(Write {
+            tag: "INSERT",
+            table,
+            steps,
+            query,
+            keys,
+            returning,
+            rounds,
+            if_several_rows: None,
+        })))
     }
 
     fn proposed(&mut self, table: Arc<Table>, insert: &Insert) -> Result<Proposed> {

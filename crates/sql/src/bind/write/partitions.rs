@@ -34,7 +34,7 @@ impl WriteBinder<'_, '_> {
             Ok(self.written_partition.insert(partition).parent.clone())
         })?;
         // Even a write that fails tells of the keys that the table has.
-        self.queries.reads.tables.extend(table.properties.enforced_keys().next().map(|_| table.id));
+        self.queries.reads.premises.tables.extend(table.properties.enforced_keys().next().map(|_| table.id));
         Ok(table)
     }
 

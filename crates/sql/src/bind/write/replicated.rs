@@ -78,7 +78,16 @@ impl WriteBinder<'_, '_> {
         let given = Given { plan: Logical::Input { columns }, values, order: Vec::new() };
         let (steps, query) = self.numbered_rows(&table, given)?;
         let (tag, keys, returning) = ("INSERT", KeyUse::Adds, Vec::new());
-        Ok(Statement::Write(Box::new(Write { tag, table, steps, query, keys, returning, rounds: None })))
+        Ok(Statement::Write(Box::new(Write {
+            tag,
+            table,
+            steps,
+            query,
+            keys,
+            returning,
+            rounds: None,
+            if_several_rows: None,
+        })))
     }
 
     fn read_changes(&mut self, table: &Table, positions: &[usize], changes: &ReplicatedChanges) -> Result<Changes> {
