@@ -31,6 +31,7 @@ const OBJECTS: &str = r#"CREATE ROLE analysts; CREATE SCHEMA sales; GRANT USAGE 
     CREATE FUNCTION sales.f(least_total numeric, mood) RETURNS TABLE (name text) STRICT LANGUAGE sql
         AS $$ SELECT name FROM regions, sales.orders WHERE "Total" > least_total AND $2 = 'sad' $$;
     CREATE FUNCTION e() RETURNS bigint STABLE RETURN (SELECT count(*) FROM sales.f(2, 'sad')); CREATE VIEW d AS SELECT e();
+    CREATE FUNCTION all_regions() RETURNS SETOF regions STABLE LANGUAGE sql AS 'SELECT * FROM regions';
     REVOKE EXECUTE ON FUNCTION e FROM PUBLIC; ALTER FUNCTION sales.f OWNER TO analysts;
     ALTER TABLE regions RENAME name TO title; ALTER TABLE regions OWNER TO analysts;
     ALTER TABLE regions ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON regions TO analysts USING (title = current_user)"#;

@@ -90,7 +90,7 @@ impl Change {
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
-            Self::Subscription(_) => ClusterVersion::V8,
+            Self::Subscription(change) => change.since(),
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }
     }
@@ -133,6 +133,7 @@ impl Premise {
             Self::SameActions(_) => ClusterVersion::V4,
             Self::NoViewQuotes(_) => ClusterVersion::V6,
             Self::NothingQuotes(_) => ClusterVersion::V7,
+            Self::StillDropped(_) | Self::NothingBroughtBack(_) | Self::ReadableLater(_) => ClusterVersion::V10,
             Self::SameDefinitions => ClusterVersion::V10,
         }
     }
