@@ -52,7 +52,7 @@ pub fn bind(
         let mut visible = Vec::new();
         let prepare = &mut |binder: &mut QueryBinder| {
             binder.draws.used = Clone::clone(&sequences);
-            bind_links(binder, links, (&parts, &returned)).map(|all| visible = all)
+            bind_links(binder, links, &parts, &returned).map(|all| visible = all)
         };
         let (statement, mut queries) = StatementBinder::bind(
             (parsed, syntax),
@@ -112,7 +112,8 @@ struct Visible {
 fn bind_links(
     binder: &mut QueryBinder,
     links: &[Link],
-    (earlier, returned): (&[(Statement, Option<usize>)], &[Vec<Traits>]),
+    earlier: &[(Statement, Option<usize>)],
+    returned: &[Vec<Traits>],
 ) -> Result<Vec<Visible>> {
     let (mut visible, mut writes) = (Vec::new(), earlier.iter().enumerate());
     for link in links {

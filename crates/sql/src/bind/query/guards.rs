@@ -192,7 +192,8 @@ impl QueryBinder<'_> {
                 Work::Subquery(self.masking(plan, subquery, hazards, is_reached))
             }
         };
-        let new = self.defer(&self.builder.names.of(placeholder).to_owned(), work);
+        let name = self.builder.names.of(placeholder).to_owned();
+        let new = self.defer(&name, work);
         let added = tree::delivered(plan);
         let masked = self.reads(&new).into_iter().filter(|it| added.contains(it)).collect();
         let guarded = Guarded { guards: conditions, masked, placeholder: new.clone() };
