@@ -135,6 +135,7 @@ impl Premise {
             Self::NoViewQuotes(_) => ClusterVersion::V6,
             Self::NothingQuotes(_) => ClusterVersion::V7,
             Self::StillDropped(_) | Self::NothingBroughtBack(_) | Self::ReadableLater(_) => ClusterVersion::V10,
+            Self::SameDefinitions => ClusterVersion::V10,
         }
     }
 }
