@@ -331,3 +331,24 @@ async fn functions_and_newer_syntax_mean_the_same() {
     ];
     both_answer(setup, &expected).await;
 }
+
+#[tokio::test]
+async fn calls_go_to_the_same_functions_and_give_the_same_columns() {
+    let setup = r#"CREATE SCHEMA s; CREATE TABLE s."T t" (gone int, k int); INSERT INTO s."T t" VALUES (0, 7); CREATE TABLE t AS SELECT 1 AS k;
+        ALTER TABLE s."T t" DROP gone; CREATE VIEW z_earlier AS SELECT div(k, 2) FROM s."T t";
+        CREATE FUNCTION div(a int, b int) RETURNS numeric RETURN a * 10; CREATE VIEW a_later AS SELECT div(k, 2) FROM s."T t";
+        CREATE FUNCTION a_rows() RETURNS SETOF s."T t" LANGUAGE sql AS 'SELECT * FROM s."T t"'; CREATE VIEW narrow AS SELECT * FROM public.a_rows();
+        CREATE FUNCTION b_rows() RETURNS SETOF t LANGUAGE sql AS 'SELECT 5'; ALTER TABLE t RENAME TO u;
+        ALTER TABLE s."T t" ADD m int DEFAULT 8; CREATE VIEW wider AS SELECT * FROM a_rows(); ALTER TABLE s."T t" ADD n int DEFAULT 9"#;
+    let expected = [
+        ("TABLE z_earlier", "3"),
+        ("TABLE a_later", "70"),
+        ("SELECT to_json(r) FROM a_rows() r", r#"{"k":7,"m":8,"n":9}"#),
+        ("SELECT to_json(r) FROM b_rows() r", r#"{"k":5}"#),
+        (
+            "SELECT array_agg(to_json(narrow)::text || to_json(wider)) = ARRAY['{\"k\":7}{\"k\":7,\"m\":8}'] FROM narrow, wider",
+            "t",
+        ),
+    ];
+    both_answer(setup, &expected).await;
+}

@@ -90,7 +90,8 @@ impl Change {
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
-            Self::Subscription(_) => ClusterVersion::V8,
+            Self::Decided(_) => ClusterVersion::V10,
+            Self::Subscription(change) => change.since(),
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }
     }
@@ -135,6 +136,7 @@ impl Premise {
             Self::UserHas(..) => ClusterVersion::V10,
             Self::NothingQuotes(_) => ClusterVersion::V7,
             Self::StillDropped(_) | Self::NothingBroughtBack(_) | Self::ReadableLater(_) => ClusterVersion::V10,
+            Self::SameDefinitions => ClusterVersion::V10,
         }
     }
 }

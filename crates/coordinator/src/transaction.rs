@@ -55,6 +55,8 @@ pub struct Transaction {
     /// If it is staged, all else here is of its latest piece: see `Change::Stage`.
     stage: Option<Intent>,
     changes: Vec<Change>,
+    /// How many of the first of them were handed on by earlier pieces, and wait for the stage's end.
+    waiting_changes: usize,
     /// The memory of each of `changes`, but for those of the statement that is running.
     held: Vec<Held>,
     /// Rows for tables as they are after `changes`.
@@ -144,6 +146,17 @@ impl Transaction {
         }
         self.writes.iter_mut().for_each(|(_, written)| written.kept.coalesce());
         Ok((self.peek(node).await?, lent))
+    }
+
+    /// Makes the other writers of these tables wait until it ends, but each only for so long. It must come before the first
+    /// statement, so that the snapshot has all that they have written.
+    pub async fn hold_writers(&mut self, node: &Coordinator, tables: &[TableId], longest: Duration) -> Result<()> {
+        let intent = self.intent.insert(node.catalog.begin_write().await?);
+        for &table in tables {
+            keys::ask_others_to_wait(node, intent, Change::HoldWriters { table, millis: longest.as_millis() as u32 })
+                .await?;
+        }
+        Ok(())
     }
 
     /// Opens its intent. It takes the snapshot too, unless there is one or it must first wait for a turn.
@@ -401,14 +414,20 @@ impl Transaction {
     }
 
     /// DISCARD TEMP. It takes a new schema, so that the old one goes once the session lets go of it. That needs no write,
-    /// and also works if the old one is lost. But the transaction's earlier writes may need the old one.
+    /// and also works if the old one is lost. But the transaction's earlier writes may need the old one, and what depends
+    /// on others' objects must be gone before the next statement drops those.
     pub async fn discard_temporary_tables(&mut self, scope: &Scope) -> Result<()> {
-        if self.temporary.name().is_none() || self.changes.is_empty() && self.writes.is_empty() {
+        let has_changes = !self.changes.is_empty() || !self.writes.is_empty();
+        let is_in_the_way =
+            async || self.peek(&scope.node).await.is_ok_and(|it| crate::temporary::has_dependents(&it.snapshot));
+        if self.temporary.name().is_none() || !has_changes && !scope.guard(async { Ok(is_in_the_way().await) }).await? {
             self.temporary = TemporarySchema::default();
             return Ok(());
         }
         if self.is_staged() {
             return Err(Error::unsupported("DISCARD in a staged transaction"));
+        } else if self.intent.is_none() {
+            Box::pin(scope.guard(self.begin_writing(&scope.node, &scope.user))).await?;
         }
         let find = async {
             let view = self.peek(&scope.node).await?;
@@ -455,7 +474,8 @@ impl Transaction {
     /// Between the statements of a staged transaction, hands what it holds to the catalog if that is much. The next
     /// statement then takes a new snapshot. After an error the transaction must be undone.
     pub async fn commit_piece_if_full(&mut self, scope: &Scope) -> Result<()> {
-        let of_piece = || self.changes.iter().filter(|change| !matches!(change, Change::User(_)));
+        let is_of_piece = |it: &&Change| !matches!(it, Change::User(_) | Change::CommentOnSchema { .. });
+        let of_piece = || self.changes.iter().skip(self.waiting_changes).filter(is_of_piece);
         let is_full = |_: &mut Intent| {
             of_piece().count() + self.writes.len() >= PIECE_CHANGES
                 || self.writes.iter().map(|(_, written)| written.segments.len()).sum::<usize>() >= PIECE_SEGMENTS
@@ -466,7 +486,8 @@ impl Transaction {
         let Some(stage) = self.stage.take_if(is_full) else { return Ok(()) };
         let (read_only, started_micros) = (self.read_only, self.started_micros);
         let changes = self.with_unstaged_changes(Change::Stage(stage.id()));
-        let next = Self { read_only, started_micros, changes, temporary: self.temporary.clone(), ..Self::default() };
+        let (waiting_changes, temporary) = (changes.len(), self.temporary.clone());
+        let next = Self { read_only, started_micros, changes, waiting_changes, temporary, ..Self::default() };
         Box::pin(std::mem::replace(self, next).commit_changes(scope)).await?;
         self.stage = Some(stage);
         Ok(())
@@ -478,7 +499,8 @@ impl Transaction {
         let published = self.pinned().cloned();
         let waits = |change: &mut Change| match change {
             Change::SetAcl { schema: Some(name), .. } => {
-                published.as_ref().is_some_and(|it| interrupt::caught(|| it.has_schema(name)) != Ok(false))
+                // Without a snapshot, it has only what has been waiting since an earlier piece.
+                published.as_ref().is_none_or(|it| interrupt::caught(|| it.has_schema(name)) != Ok(false))
             }
             other => matches!(other, Change::CommentOnSchema { .. } | Change::User(_) | Change::SetAcl { .. }),
         };
@@ -523,7 +545,8 @@ impl Transaction {
         let has_written = !self.changes.is_empty() || self.writes.iter().any(|(_, written)| !written.is_empty());
         let since = pin.snapshot().version();
         changes.extend(self.of_user.take().filter(|_| has_written).map(|premise| Change::Require { premise, since }));
-        let serial = || Ok(self.serial.premises(pin.snapshot(), &self.read, has_written));
+        let written = self.writes.iter().map(|(table, _)| table.id);
+        let serial = || Ok(self.serial.premises(pin.snapshot(), (&self.read, written), has_written));
         changes.extend(interrupt::watched(canceller.watch(*deadline), serial)?);
         let has_used_rows = !self.read.is_empty() || !self.writes.is_empty() || self.counters.has_drawn_for_clone();
         changes.extend(crate::clones::premises(&self.changes, pin.snapshot(), self.stands_alone() && !has_used_rows));

@@ -132,7 +132,8 @@ pub enum Statement {
     ResourceGroup(crate::GroupCommand),
     /// COPY from files. It is the INSERT of their rows, under another name.
     Load(Box<Statement>),
-    /// COPY to files. `columns` is as for a `Query`. Whether the user may write there is left to the session.
+    /// COPY to files. `columns` is as for a `Query`, but a literal without a type is `Unknown`, and `not_null` unless it is NULL.
+    /// Whether the user may write there is left to the session.
     Export {
         query: Query,
         columns: Vec<TableColumn>,
@@ -236,6 +237,8 @@ pub struct Write {
     pub returning: Vec<((String, Type), usize)>,
     /// For a batch with ON CONFLICT. It then returns the position in the batch of each statement that has changed a row.
     pub rounds: Option<Rounds>,
+    /// It fails with this if it changes more than one row.
+    pub if_several_rows: Option<model::Error>,
 }
 
 /// A batch's rows are written in rounds, each of which sees those before it.
@@ -464,10 +467,32 @@ pub struct Bound {
     pub partition_uses: Vec<(model::TableId, model::partitions::PartitionUse)>,
     /// Whether it reads a relation of `pg_catalog` or `information_schema`.
     pub reads_catalog: bool,
-    /// The tables that it reads, also through views.
+    pub premises: Premises,
+}
+
+/// What a statement reads, and its transaction may have to find unchanged at the commit.
+#[derive(Clone, Debug, Default)]
+pub struct Premises {
+    /// Also those that it reads through views and functions.
     pub tables: Vec<model::TableId>,
+    /// The views and functions that have been written out in it.
+    pub views: Vec<FullName>,
+    /// Whether it asks the catalog about definitions, which may be any.
+    pub reads_definitions: bool,
+    /// Whether it reads files or a view in `shardline`, whose changes no commit could notice.
+    pub reads_unversioned: bool,
     /// Whether it has a FOR UPDATE or a FOR SHARE.
     pub locks_rows: bool,
+}
+
+impl Premises {
+    pub fn add(&mut self, Self { tables, views, reads_definitions, reads_unversioned, locks_rows }: Self) {
+        self.tables.extend(tables);
+        self.views.extend(views);
+        self.reads_definitions |= reads_definitions;
+        self.reads_unversioned |= reads_unversioned;
+        self.locks_rows |= locks_rows;
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -148,6 +148,12 @@ impl Snapshot {
         self.is_staged() && (mark.is_some() || self.overlay.has(&ObjectKey::Schema(name.into())))
     }
 
+    /// As `has_staged_schema`, for a table or a view.
+    pub fn has_staged_relation(&self, name: &FullName) -> bool {
+        let mark = self.read(|objects| objects.get(&ObjectKey::staged_relation(name)));
+        self.is_staged() && (mark.is_some() || self.overlay.has(&ObjectKey::TableName(name.clone())))
+    }
+
     fn is_hidden(&self, mark: &ObjectKey) -> bool {
         self.read(|objects| objects.is_hidden(mark, self.stage))
     }
@@ -272,6 +278,13 @@ impl Snapshot {
     /// In the order of their names.
     pub fn views(&self) -> impl Iterator<Item = Arc<View>> {
         self.all(Kind::View).filter_map(|(_, object)| object.into_view()).filter(|view| self.shows(&view.name))
+    }
+
+    /// As `views`, with other sessions' temporary ones.
+    pub fn views_of_all_sessions(&self) -> impl Iterator<Item = Arc<View>> {
+        let is_of_another = |view: &View| self.is_of_another_session(&view.name.schema) && view.parent().is_none();
+        let views = self.all(Kind::View).filter_map(|(_, object)| object.into_view());
+        views.filter(move |view| self.shows(&view.name) || is_of_another(view))
     }
 
     pub fn user(&self, name: &str) -> Option<&Arc<User>> {

@@ -101,6 +101,8 @@ pub enum Object {
     Position(crate::subscription::Lsn),
     Past(model::history::PastState),
     PastNotes(Arc<model::history::PastNotes>),
+    /// In place of a `Position`.
+    WitnessedPosition(crate::subscription::Lsn, crate::subscription::Witness),
 }
 
 /// From this version on, the key has this object, or none.
