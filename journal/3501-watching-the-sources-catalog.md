@@ -7,7 +7,8 @@ PostgreSQL sends nothing for the rows that `ALTER TABLE` rewrites or attaches, a
 ## The design
 
 Before each commit, an ordinary connection reads the followed tables' rows of `pg_class`, `pg_attribute` and `pg_inherits`, without locks. They are compared with a baseline in our catalog.
-A look is left out if the last one began after all that is to commit, as in a backlog. An event trigger on the source would be exact, but needs a superuser and changes the source.
+A look is left out if the last one has seen all that is to commit, as in a backlog. At first that was judged by the end of the log.
+The random histories then had a rewrite applied: the stream can have a transaction before queries see it. So it goes by the xids in the look's snapshot. An event trigger on the source would be exact, but needs a superuser and changes the source.
 
 ### Where to stop
 
@@ -29,6 +30,7 @@ The catalog is today's, and the stream may be far behind.
 - A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a transaction that has retyped a column explains the others.
 
 A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others. Any other new partition is asked for rows that are no younger than its ATTACH.
+The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
 
 ### Ending the stop
 

@@ -40,7 +40,7 @@ async fn rows_that_change_unsent_stop_it_after_the_earlier_transactions_until_th
             "replaced by another",
         ),
         ("ALTER TABLE t ALTER b TYPE int USING b * 2", "was rewritten"),
-        (ATTACH, "was attached"),
+        (&format!("{ATTACH}; COMMIT; UPDATE t SET a = 1"), "was attached"),
     ] {
         pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
         pair.theirs.run("TRUNCATE marks; INSERT INTO marks VALUES (1)").await;

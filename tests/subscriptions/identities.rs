@@ -96,3 +96,40 @@ async fn a_key_that_is_made_coarser_here_stops_it() {
     pair.stops_with("may not tell the source's keys apart").await;
     assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "2");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn with_a_full_identity_the_row_with_the_very_same_values_goes() {
+    let pair = Pair::start(1, "CREATE TABLE t (id int, code bpchar)").await;
+    let rows =
+        "INSERT INTO t SELECT i, code FROM generate_series(0, 3) i, unnest(ARRAY['', ' ', '  ', NULL]::bpchar[]) code";
+    pair.theirs.run(&format!("ALTER TABLE t REPLICA IDENTITY FULL; {rows}")).await;
+    pair.subscribe("p").await;
+    pair.agree_on(ALL).await;
+    pair.theirs.run("DELETE FROM t WHERE coalesce(octet_length(code), 3) = id").await;
+    pair.agree_on(ALL).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn with_a_full_identity_our_key_finds_a_row_that_differs_and_all_of_it_is_written() {
+    let partitioned = "PARTITION BY RANGE (id); CREATE TABLE t PARTITION OF parent DEFAULT";
+    for (name, layout) in [("t", ""), ("parent", partitioned)] {
+        let pair = Pair::start(1, &format!("CREATE TABLE {name} (id int PRIMARY KEY, a int, b int) {layout}")).await;
+        pair.theirs
+            .run(
+                "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 1, 1);
+                 CREATE PUBLICATION one FOR TABLE t",
+            )
+            .await;
+        pair.subscribe("one").await;
+        pair.agree_on(ALL).await;
+        pair.ours.run("UPDATE t SET a = 9").await;
+        pair.theirs.run("UPDATE t SET b = 2").await;
+        pair.agree_on(ALL).await;
+
+        pair.theirs.run("ALTER PUBLICATION one SET (publish = 'insert, delete')").await;
+        pair.theirs.run("INSERT INTO t VALUES (2, 1, 1); UPDATE t SET a = 2; DELETE FROM t").await;
+        pair.agree_on(ALL).await;
+    }
+}

@@ -12,7 +12,7 @@ use model::{Error, Result, SqlState, TableId};
 
 use crate::{
     relations,
-    source::{Connection, Filling, Look, Seen},
+    source::{Connection, Filling, Look, Seen, is_before},
 };
 
 #[derive(Clone)]
@@ -44,12 +44,13 @@ pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, o
     let mut lasting = |what: String, xid| drifts.push(Drift::lasting(oid, what, xid));
 
     let old_parts = BTreeMap::from_iter(old.parts.iter().map(|it| ((it.oid, it.xid), it)));
-    let (mut is_rewritten, mut kept_parts) = (false, 0);
+    let (mut may_be_rewritten, mut is_rewritten, mut kept_parts) = (false, false, 0);
     for &(SeenPart { oid, xid, file, toast }, was_empty) in &now.parts {
         if let Some(old) = old_parts.get(&(oid, xid)) {
-            is_rewritten |= old.file != file && (old.toast == 0 || old.toast != toast);
+            may_be_rewritten |= old.file != file && (old.toast == 0 || old.toast != toast);
+            is_rewritten |= old.file != file && old.toast != 0 && toast != 0 && old.toast != toast;
             kept_parts += 1;
-        } else if !was_empty && source.has_rows_of(oid, xid, true).await? {
+        } else if !was_empty && source.may_have_had_rows(oid, xid).await? {
             lasting(format!("a partition with rows was attached to the source's table \"{table}\""), Some(xid));
         }
     }
@@ -63,9 +64,11 @@ pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, o
     let by_number = BTreeMap::from_iter(old.columns.iter().map(|it| (it.number, it)));
     let type_of = |it: &SeenColumn| (it.column.type_oid, it.column.type_modifier);
     let last_followed = old.columns.iter().filter(|it| is_followed(it)).map(|it| it.number).max();
-    // Whether that transaction had another reason to rewrite the table. A change of a type also touches other columns.
+    // Whether its transaction may have had another reason to rewrite the table. A change of a type also touches the columns after it.
     let is_explained = |suspect: &SeenColumn| {
-        let mut others = now.columns.iter().filter(|(it, _)| it.xid == suspect.xid && it.number != suspect.number);
+        let is_near =
+            |it: &SeenColumn| it.xid == suspect.xid || it.number < suspect.number && is_before(suspect.xid, it.xid);
+        let mut others = now.columns.iter().filter(|(it, _)| it.number != suspect.number && is_near(it));
         others.any(|(it, filling)| {
             by_number.get(&it.number).map_or(*filling == Filling::Generated, |old| type_of(old) != type_of(it))
         })
@@ -83,16 +86,16 @@ pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, o
         // A column that was added lately may be published, although no change has shown it yet.
         let matters = *filling != Filling::Generated && (is_followed(new) || Some(new.number) > last_followed);
         let is_written = match before {
-            _ if !is_rewritten || !matters || new.has_missing => false,
+            _ if !may_be_rewritten || !matters || new.has_missing => false,
             Some(old) if old.xid == new.xid => false,
             Some(old) if type_of(old) != type_of(new) => {
                 retyped.extend(is_followed(new).then_some(new));
                 false
             }
-            Some(old) if !old.has_missing => !is_explained(new),
+            Some(old) if is_rewritten || !old.has_missing => !is_explained(new),
             None if *filling == Filling::Default => true,
             // Any rewrite changes the definition of a column that was added with a constant default. VACUUM FULL does too.
-            _ => !is_explained(new) && source.has_rows_of(oid, new.xid, false).await?,
+            _ => !is_explained(new) && source.has_rows_of(oid, new.xid).await?,
         };
         if is_written {
             lasting(format!("column \"{name}\" of the source's table \"{table}\" was rewritten"), Some(new.xid));

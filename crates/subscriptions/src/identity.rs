@@ -6,11 +6,15 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use catalog::Snapshot;
 use model::{Error, Result, SqlState};
 
-use crate::source::{
-    Seen,
-    pgoutput::{Field, Relation, RowChange, Tuple},
+use crate::{
+    relations,
+    source::{
+        Seen,
+        pgoutput::{Field, Relation, RowChange, Tuple},
+    },
 };
 
 #[derive(Debug, PartialEq)]
@@ -81,6 +85,16 @@ impl Identities {
         keys.dedup();
         let common = keys.first().into_iter().flatten().copied().filter(|at| keys.iter().all(|key| key.contains(at)));
         Self { common: key(common.collect()), keys: keys.into_iter().map(key).collect(), whole }
+    }
+
+    /// For a stream that leaves changes out. A whole old tuple may then differ from the row that the last change gave, so changes
+    /// must fold by the key that will find their row here.
+    pub fn prefer_own_key(&mut self, relation: &Relation, ours: &Snapshot) -> Result<()> {
+        let Some(whole) = &mut self.whole else { return Ok(()) };
+        if let Some(places) = relations::own_key(ours, relation, whole)? {
+            *whole = Arc::new(Identity { places, kind: Kind::Unique });
+        }
+        Ok(())
     }
 
     /// For an insert, it is the one that later changes are likely to have.

@@ -12,7 +12,10 @@ use catalog::{
 use expression::oids;
 use model::{Error, FullName, Result, SqlState, TableColumn, TableId, Type, interrupt};
 
-use crate::source::pgoutput::Relation;
+use crate::{
+    identity::{Identity, Kind},
+    source::pgoutput::Relation,
+};
 
 const MEND: &str = "Change the table here in the same way, and the subscription goes on by itself. \
     ALTER SUBSCRIPTION .. REFRESH PUBLICATION accepts a dropped column or another type as it is.";
@@ -34,6 +37,20 @@ pub fn local_columns(snapshot: &Snapshot, name: &FullName) -> Result<Vec<TableCo
         Error::new(SqlState::UNDEFINED_TABLE, format!("the source's table \"{name}\" does not exist here"))
             .with_hint("If the source has renamed it, do the same. Otherwise create it.")
     })
+}
+
+/// The places, among the source's columns, of a key of our table that lies within the identity. No two rows agree in it.
+pub fn own_key(snapshot: &Snapshot, relation: &Relation, identity: &Identity) -> Result<Option<Vec<usize>>> {
+    let parent = || snapshot.table_by_origin(snapshot.view(&relation.name)?.parent()?);
+    let Some(table) = interrupt::caught(|| snapshot.table(&relation.name).or_else(parent))? else { return Ok(None) };
+    let place = |&at: &usize| {
+        let own = Some(&table.columns[at]).filter(|own| own.not_null || identity.kind != Kind::Whole)?;
+        identity.places.iter().copied().find(|&place| relation.columns[place].name == own.name)
+    };
+    let mut key: Option<Vec<_>> =
+        table.properties.enforced_keys().find_map(|(_, key)| key.columns.iter().map(place).collect());
+    key.iter_mut().for_each(|key| key.sort_unstable());
+    Ok(key)
 }
 
 /// Fails unless our table has each of the source's columns.

@@ -84,6 +84,7 @@ struct History {
     name: String,
     dice: StdRng,
     clients: Clients,
+    is_plain: bool,
     tables: Vec<Table>,
     /// Each transaction writes the next mark. For each: the query for all rows, and its answer on the source.
     states: BTreeMap<u32, (String, Vec<String>)>,
@@ -108,8 +109,19 @@ impl History {
     async fn start(servers: &Servers, seed: u64) -> Self {
         let (name, dice) = (format!("h{seed}"), StdRng::seed_from_u64(seed));
         let (clients, (tables, states, altered, log)) = (servers.clients(&name).await, Default::default());
-        let mut it =
-            Self { name, dice, clients, tables, states, fresh: 100, altered, has_oracle: true, has_ended: false, log };
+        let mut it = Self {
+            name,
+            dice,
+            clients,
+            is_plain: seed.is_multiple_of(2),
+            tables,
+            states,
+            fresh: 100,
+            altered,
+            has_oracle: true,
+            has_ended: false,
+            log,
+        };
         let (name, Clients { theirs, peer, ours }) = (it.name.clone(), &it.clients);
         for client in [theirs, peer, ours] {
             client.run(&format!("CREATE SCHEMA {name}; CREATE TABLE {name}.marks (n int PRIMARY KEY)")).await;
@@ -134,7 +146,7 @@ impl History {
 
     async fn add_table(&mut self) {
         let name = format!("t{}", self.fresh());
-        let (table, sql) = Table::random(&mut self.dice, name);
+        let (table, sql) = Table::random(&mut self.dice, name, self.is_plain);
         let sql = format!("{sql}; ALTER PUBLICATION {} ADD TABLE {}", self.name, table.name);
         self.clients.theirs.run(&sql).await;
         self.log.push(sql);
@@ -204,7 +216,7 @@ impl History {
 
     async fn alter(&mut self) {
         let (at, fresh) = (self.dice.random_range(0..self.tables.len()), self.fresh());
-        let (sql, mend) = self.tables[at].random_alteration(&mut self.dice, fresh);
+        let (sql, mend) = self.tables[at].random_alteration(&mut self.dice, &self.name, fresh);
         let before = self.last_mark();
         self.commit(format!("{sql}; {}", self.tables[at].insert(fresh))).await;
         self.altered = Some((sql, mend, before)).filter(|it| !matches!(it.1, Mend::Nothing));
@@ -214,13 +226,14 @@ impl History {
     async fn outcome(&self, mended: &[String]) -> (u32, Option<String>) {
         let (ours, mut outcome) = (&self.clients.ours, (0, None));
         let state = format!("SELECT state, error FROM shardline.subscriptions WHERE name = '{}'", self.name);
-        let mut last = String::new();
+        let (mut last, is_mended) =
+            (String::new(), |error: &str| mended.iter().any(|it| it.lines().next() == error.lines().next()));
         eventually(&format!("{} goes on or stops", self.name), async || {
             let state = ours.row(&state).await;
             if state != last && state.starts_with("retrying") {
                 println!("{}: {state}", self.name);
             }
-            let error = state.strip_prefix("stopped|").map(String::from).filter(|it| !mended.contains(it));
+            let error = state.strip_prefix("stopped|").map(String::from).filter(|it| !is_mended(it));
             outcome = (mark(ours).await, error);
             let is_current = outcome.0 == self.last_mark() && state == "streaming|NULL";
             let all_copied =
@@ -256,21 +269,28 @@ impl History {
         let (mut mark, mut error) = self.outcome(&[]).await;
         let is_unclear = |error: &String| error.contains("fits several rows");
         let is_altered = self.altered.is_some();
-        if let Some((sql, mend, before)) = self.altered.take().filter(|_| !error.as_ref().is_some_and(is_unclear)) {
+        let altered = self.altered.take().filter(|_| !error.as_ref().is_some_and(is_unclear));
+        // Attached rows may have been deleted since. The rows are compared all the same.
+        if let Some((sql, mend, before)) = altered.filter(|(sql, ..)| error.is_some() || !sql.contains("ATTACH")) {
             let stop = error.unwrap_or_else(|| panic!("{} has not stopped at {sql}", self.name));
             assert_eq!(mark, before, "{} has stopped elsewhere: {stop}", self.name);
             self.check_rows(mark).await;
-            let mut mended = vec![stop];
-            if let Mend::Copy(tables) = mend {
-                assert!(mended[0].contains("REFRESH PUBLICATION, and empty"), "{}: {}", self.name, mended[0]);
-                self.lose_oracle().await;
-                self.on_subscribers(format!("TRUNCATE {}", tables.join(", "))).await;
-                self.on_subscribers(format!("ALTER SUBSCRIPTION {} REFRESH PUBLICATION", self.name)).await;
-                mended.clear();
-            } else {
-                self.on_subscribers(sql).await;
+            let mut mended = None;
+            match mend {
+                Mend::Nothing | Mend::Same => {
+                    self.on_subscribers(sql).await;
+                    mended = Some(stop);
+                }
+                Mend::Copy(table) => {
+                    self.copy_again(&stop, &format!("TRUNCATE {table}")).await;
+                    self.mend_oracle(&table).await;
+                }
+                Mend::Remake(sql) => {
+                    self.copy_again(&stop, &sql).await;
+                    self.lose_oracle().await;
+                }
             }
-            (mark, error) = self.outcome(&mended).await;
+            (mark, error) = self.outcome(mended.as_slice()).await;
         }
         match error {
             None => {
@@ -296,6 +316,22 @@ impl History {
                 self.clients.ours.run(&format!("DROP SUBSCRIPTION {}", self.name)).await;
                 (self.has_ended, self.log) = (true, Vec::new());
             }
+        }
+    }
+
+    async fn copy_again(&mut self, stop: &str, emptying: &str) {
+        assert!(stop.contains("REFRESH PUBLICATION, and empty"), "{}: {stop}", self.name);
+        let sql = format!("{emptying}; ALTER SUBSCRIPTION {} REFRESH PUBLICATION", self.name);
+        self.clients.ours.run(&sql).await;
+        self.log.push(format!("-- here: {sql}"));
+    }
+
+    /// PostgreSQL's subscriber goes on with wrong rows, so it is given the right ones.
+    async fn mend_oracle(&self, table: &str) {
+        if self.has_oracle && !self.oracle_agrees().await {
+            let rows = self.clients.theirs.row(&format!("SELECT coalesce(jsonb_agg(it), '[]') FROM {table} it")).await;
+            let fill = format!("INSERT INTO {table} SELECT * FROM jsonb_populate_recordset(NULL::{table}, '{rows}')");
+            self.clients.peer.run(&format!("TRUNCATE {table}; {fill}")).await;
         }
     }
 

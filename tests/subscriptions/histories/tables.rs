@@ -8,8 +8,9 @@ const LARGE: &str = "(SELECT string_agg(md5(random()::text), '') FROM generate_s
 #[derive(Clone)]
 pub struct Table {
     pub name: String,
-    /// Beside `id`, `p` and `large`. All are integers, and there are at least two.
+    /// Beside `id`, `p` and `large`. There are at least two, and all have this type.
     columns: Vec<String>,
+    ty: &'static str,
     /// The name that its partitions' names begin with, and their number. Each has one value of `p`.
     partitions: Option<(String, u32)>,
     /// What makes a partition's replica identity, if the root does not.
@@ -22,16 +23,18 @@ pub struct Table {
 pub enum Mend {
     Nothing,
     Same,
-    /// These tables must be copied again.
-    Copy(Vec<String>),
+    /// This table must be copied again.
+    Copy(String),
+    /// This statement makes the table anew, and it must then be copied.
+    Remake(String),
 }
 
 const KEY: &str = "ADD PRIMARY KEY (id, p)";
 const FULL: &str = "REPLICA IDENTITY FULL";
 
 impl Table {
-    /// With the statements that make it on the source.
-    pub fn random(dice: &mut StdRng, name: String) -> (Self, String) {
+    /// With the statements that make it on the source. PostgreSQL's subscriber can follow a plain one whatever happens to it.
+    pub fn random(dice: &mut StdRng, name: String, is_plain: bool) -> (Self, String) {
         let is_partitioned = dice.random_bool(0.5);
         let index = format!("ADD CONSTRAINT {name}_key UNIQUE (p, id)");
         // The root's, each partition's, and whether the rows are unique.
@@ -48,9 +51,14 @@ impl Table {
             identities.extend(others.into_iter().chain([by_index]).map(|it| (it, None, true)));
             identities.push((FULL.into(), None, false));
         }
+        if is_plain {
+            identities
+                .retain(|(root, own, _)| root.starts_with(KEY) || root == FULL && own.is_none_or(|own| own == FULL));
+        }
         let (identity, own_identity, is_unique): (String, _, _) = identities.choose(dice).unwrap().clone();
         let (columns, partitions) = (vec!["a".into(), "b".into()], is_partitioned.then(|| (name.clone(), 0)));
-        let mut table = Self { name, columns, partitions, own_identity, has_key: is_unique && dice.random_bool(0.7) };
+        let has_key = is_unique && (is_plain || dice.random_bool(0.5));
+        let mut table = Self { name, columns, ty: "int", partitions, own_identity, has_key };
         let (name, layout) = (&table.name, if is_partitioned { "PARTITION BY LIST (p)" } else { "" });
         let mut sql = format!(
             "CREATE TABLE {name} (id int NOT NULL, g int GENERATED ALWAYS AS (p * 2) STORED, p int NOT NULL, large text, a int, b int)
@@ -121,15 +129,16 @@ impl Table {
         }
     }
 
-    pub fn random_alteration(&mut self, dice: &mut StdRng, fresh: u32) -> (String, Mend) {
+    pub fn random_alteration(&mut self, dice: &mut StdRng, publication: &str, fresh: u32) -> (String, Mend) {
         let (name, at, new) = (self.name.clone(), dice.random_range(0..self.columns.len()), format!("c{fresh}"));
         let (column, other) = (self.columns[at].clone(), self.columns[(at + 1) % self.columns.len()].clone());
-        let (alter, copy) = (|what: String| format!("ALTER TABLE {name} {what}"), Mend::Copy(vec![name.clone()]));
-        match dice.random_range(0..12) {
+        let (alter, copy) = (|what: String| format!("ALTER TABLE {name} {what}"), Mend::Copy(name.clone()));
+        let ty = self.ty;
+        match dice.random_range(0..14) {
             0 | 1 if self.columns.len() > 2 => (alter(format!("DROP {}", self.columns.remove(at))), Mend::Same),
             0..3 => {
                 self.columns.push(new.clone());
-                (alter(format!("ADD {new} int DEFAULT {}", ["NULL", "7"].choose(dice).unwrap())), Mend::Same)
+                (alter(format!("ADD {new} {ty} DEFAULT {}", ["NULL", "7"].choose(dice).unwrap())), Mend::Same)
             }
             3 => {
                 self.columns[at] = new.clone();
@@ -147,7 +156,7 @@ impl Table {
                     Mend::Same,
                 )
             }
-            5 => (alter(format!("DROP {column}, ADD {column} int DEFAULT 5")), copy),
+            5 => (alter(format!("DROP {column}, ADD {column} {ty} DEFAULT 5")), copy),
             6 => {
                 let renames = [(&column, &new), (&other, &column), (&new, &other)];
                 (renames.map(|(from, to)| alter(format!("RENAME {from} TO {to}"))).join("; "), copy)
@@ -157,13 +166,27 @@ impl Table {
                 format!(
                     "{}; {}",
                     self.insert(fresh + 500),
-                    alter(format!("ALTER {column} TYPE int USING {column} + 1"))
+                    alter(format!("ALTER {column} TYPE {ty} USING {column} + 1"))
                 ),
                 copy,
             ),
             8 if self.partitions.is_some() => (self.add_partition(true), copy),
             9 if self.partitions.is_some() => (self.add_partition(false), Mend::Nothing),
             10 => (alter(format!("ALTER {column} SET DEFAULT 3")), Mend::Nothing),
+            11 => {
+                self.ty = if ty == "int" { "bigint" } else { "int" };
+                let clauses = self.columns.iter().map(|it| format!("ALTER {it} TYPE {} USING {it} * 2", self.ty));
+                (alter(Vec::from_iter(clauses).join(", ")), Mend::Same)
+            }
+            12 => {
+                let (new, sql) = Self::random(dice, name.clone(), false);
+                *self = new;
+                let here = format!("DROP TABLE {name}; {}", self.on_subscribers());
+                (
+                    format!("DROP TABLE {name}; {sql}; ALTER PUBLICATION {publication} ADD TABLE {name}"),
+                    Mend::Remake(here),
+                )
+            }
             _ => (alter(FULL.into()), Mend::Nothing),
         }
     }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use catalog::subscription::{Lsn, Witness};
 use model::Result;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     Applier,
@@ -27,6 +27,10 @@ const PROMPT: Duration = Duration::from_millis(50);
 
 /// Without changes the position still has to move, so that the source can let go of its log.
 const IDLE_COMMIT_EVERY: Duration = Duration::from_secs(10);
+
+/// A transaction becomes visible on the source a moment after it was sent, or once a synchronous standby has it. That may be us, so
+/// it is looked for only so many times, with such pauses.
+const LOOKS_FOR_ROUND: (usize, Duration) = (20, Duration::from_millis(25));
 
 /// The headers of a message, which its body does not include.
 const FRAME_BYTES: usize = 30;
@@ -55,6 +59,8 @@ struct Reading {
     /// The position after the last whole transaction, and the source's time at that.
     reached: (Lsn, Option<i64>),
     has_backlog: bool,
+    /// The xids of the round's transactions that the last look has not seen.
+    unseen: Vec<u32>,
     /// The round has been written early, or the source is waiting for our word.
     is_urgent: bool,
     /// All transactions before the `stop` have been read.
@@ -83,6 +89,7 @@ impl Applier {
             within: None,
             reached: (self.position, None),
             has_backlog: false,
+            unseen: Vec::new(),
             is_at_stop: false,
             committed: Instant::now().checked_sub(COMMIT_EVERY).unwrap_or_else(Instant::now),
             first_change: None,
@@ -110,11 +117,11 @@ impl Applier {
                 }
                 return Err(self.halt(drift).await);
             }
-            // A look that began after a transaction's commit has seen what that did to the catalog.
-            let must_look = is_due && reading.stop.is_none() && reading.reached.0 > reading.watch.look.end;
-            if (must_look || reading.look_time().is_some_and(|it| it <= Instant::now()))
-                && !self.look_again(reading).await?
-            {
+            let is_well = match reading.look_time() {
+                Some(time) if time <= Instant::now() => self.look_again(reading).await?,
+                _ => !is_due || self.look_at_round(reading).await?,
+            };
+            if !is_well {
                 return Ok(());
             }
             if is_due {
@@ -125,9 +132,28 @@ impl Applier {
         Ok(())
     }
 
+    /// Looks until it has seen what the round's transactions did to the catalog. Says whether all is well.
+    async fn look_at_round(&mut self, reading: &mut Reading) -> Result<bool> {
+        let mut unseen = std::mem::take(&mut reading.unseen);
+        for looks in 0..LOOKS_FOR_ROUND.0 {
+            if unseen.is_empty() {
+                break;
+            } else if looks > 0 {
+                sleep(LOOKS_FOR_ROUND.1).await;
+            }
+            if !self.look_again(reading).await? {
+                return Ok(false);
+            }
+            unseen.retain(|&xid| !reading.watch.look.has_seen(xid));
+        }
+        Ok(true)
+    }
+
     /// Says whether all is well.
     async fn look_again(&mut self, reading: &mut Reading) -> Result<bool> {
-        let keys = |watch: &Watch| Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone()));
+        let keys = |watch: &Watch| {
+            (Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone())), watch.leaves_out_changes)
+        };
         let old_keys = keys(&reading.watch);
         if beside(&mut reading.stream, self.look(&mut reading.watch)).await?.is_some() {
             self.catch_up_to = self.joins_at.unwrap_or(self.catch_up_to);
@@ -135,6 +161,10 @@ impl Applier {
         }
         if old_keys != keys(&reading.watch) {
             reading.described.forget_identities();
+            // The round may have been folded by the wrong identity.
+            if reading.watch.leaves_out_changes && !old_keys.1 {
+                return Ok(false);
+            }
         }
         self.report_time(reading);
         Ok(true)
@@ -220,9 +250,13 @@ impl Applier {
         } else if reading.stop.as_ref().is_some_and(|stop| stop.comes_before(at, xid)) {
             (reading.reached.0, reading.is_at_stop) = (at, true);
             return Ok(());
+        } else if self.subscription.skipped == Some(at) {
+            // The later changes do not begin where the earlier ones have ended, so they cannot be folded with them.
+            self.write_early(reading).await?;
         }
         (reading.within, self.taken, self.witness) = (Some(at), (self.taken.0 + 1, at), witness);
         reading.first_change.get_or_insert_with(Instant::now);
+        reading.unseen.extend((reading.stop.is_none() && !reading.watch.look.has_seen(xid)).then_some(xid));
         Ok(())
     }
 
@@ -278,7 +312,7 @@ impl Applier {
         if is_left_out || reading.joining.as_ref().is_some_and(is_in_copy) {
             return Ok(None);
         }
-        self.take_table(&mut reading.described, (oid, commit), &reading.watch.look)
+        self.take_table(&mut reading.described, (oid, commit), &reading.watch)
     }
 }
 

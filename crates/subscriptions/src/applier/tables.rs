@@ -5,12 +5,15 @@ use std::{collections::BTreeMap, sync::Arc};
 use catalog::subscription::Lsn;
 use model::{Error, Result, SqlState};
 
-use super::{Applier, watch::Stop};
+use super::{
+    Applier,
+    watch::{Stop, Watch},
+};
 use crate::{
     drift::Drift,
     identity::{Identities, Partitions},
     relations,
-    source::{Look, pgoutput::Relation},
+    source::pgoutput::Relation,
 };
 
 #[derive(Default)]
@@ -61,7 +64,7 @@ impl Described {
         }
     }
 
-    /// The source's keys may have changed.
+    /// The source's keys or publications have changed.
     pub fn forget_identities(&mut self) {
         self.tables.values_mut().for_each(|table| table.taken = None);
     }
@@ -73,7 +76,7 @@ impl Applier {
         &mut self,
         described: &mut Described,
         (oid, commit): (u32, Lsn),
-        look: &Look,
+        watch: &Watch,
     ) -> Result<Option<Arc<Taken>>> {
         let Table { relation, partitions, taken } = described.tables.get_mut(&oid).ok_or_else(out_of_order)?;
         if taken.is_some() {
@@ -107,8 +110,12 @@ impl Applier {
             (known.name, known.columns) = (relation.name.clone(), relation.columns.clone());
             self.has_changed_tables = true;
         }
-        let identities = Identities::new(relation, partitions, look.tables.get(&oid));
-        *taken = Some(Arc::new(Taken { relation: Arc::new(Relation { name, ..relation.clone() }), identities }));
+        let mut identities = Identities::new(relation, partitions, watch.look.tables.get(&oid));
+        let relation = Arc::new(Relation { name, ..relation.clone() });
+        if watch.leaves_out_changes {
+            identities.prefer_own_key(&relation, &snapshot)?;
+        }
+        *taken = Some(Arc::new(Taken { relation, identities }));
         Ok(taken.clone())
     }
 }

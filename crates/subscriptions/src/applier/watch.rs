@@ -10,7 +10,7 @@ use super::Applier;
 use crate::{
     drift::{self, Drift},
     relations,
-    source::{Connection, Look, in_time},
+    source::{Connection, Look, in_time, is_before},
 };
 
 /// While no changes come it looks this often, but for no more than this part of the time.
@@ -23,6 +23,7 @@ const MOST_ENDS: usize = 64;
 pub struct Watch {
     source: Connection,
     pub look: Look,
+    pub leaves_out_changes: bool,
     pub next_look: Instant,
     /// Where the source's log ended at some times.
     ends: VecDeque<(Lsn, i64)>,
@@ -37,14 +38,19 @@ pub struct Stop {
 
 impl Stop {
     pub fn comes_before(&self, commit: Lsn, xid: u32) -> bool {
-        commit >= self.end || self.drift.xid.is_some_and(|own| xid.wrapping_sub(own) as i32 >= 0)
+        commit >= self.end || self.drift.xid.is_some_and(|own| !is_before(xid, own))
     }
 }
 
 impl Watch {
     pub fn new(source: Connection) -> Self {
-        let look = Look { end: Lsn(0), micros: 0, tables: Default::default() };
-        Self { source, look, next_look: Instant::now(), ends: VecDeque::new() }
+        Self {
+            source,
+            look: Look::default(),
+            leaves_out_changes: false,
+            next_look: Instant::now(),
+            ends: VecDeque::new(),
+        }
     }
 
     /// A time at which the source had committed nothing beyond `reached`, if a later one is known than before.
@@ -60,6 +66,7 @@ impl Applier {
         let (began, ours, mut drifts) = (Instant::now(), self.node.coordinator.catalog.latest(), Vec::new());
         let copied = || self.subscription.tables.iter().filter(|table| table.is_copied);
         watch.look = in_time(watch.source.look(copied())).await?;
+        watch.leaves_out_changes = in_time(watch.source.leaves_out_changes(&self.subscription.publications)).await?;
         for table in copied() {
             drifts.extend(in_time(drift::of(table, &watch.look, &mut watch.source, &ours)).await?);
         }

@@ -13,10 +13,13 @@ use super::{
 /// A table's first rows stand for all, since a rewrite or an ATTACH brings all of them at once.
 const SAMPLED_ROWS: usize = 10_000;
 
+#[derive(Default)]
 pub struct Look {
     /// The end of the source's log, and its time, just before its catalog was read.
     pub end: Lsn,
     pub micros: i64,
+    /// The transactions that had not ended then: these, and all from the second on.
+    running: (Vec<u32>, u32),
     /// By their oids. A table that only has the name of one that was asked for has no columns or parts.
     pub tables: BTreeMap<u32, Seen>,
 }
@@ -46,10 +49,16 @@ impl Connection {
         let rows = self
             .query(
                 "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
-                 (extract(epoch FROM statement_timestamp()) * 1000000)::int8",
+                 (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot()",
             )
             .await?;
-        let mut look = Look { end: first(&rows, 0)?, micros: first(&rows, 1)?, tables: BTreeMap::new() };
+        // The first number is the oldest of the others. An xid in the stream has no epoch.
+        let snapshot: String = first(&rows, 2)?;
+        let xids =
+            snapshot.split([':', ',']).skip(1).filter(|it| !it.is_empty()).map(|it| Ok(parsed::<u64>(it)? as u32));
+        let xids: Vec<_> = xids.collect::<Result<_>>()?;
+        let running = xids.split_first().map(|(&next, open)| (open.to_vec(), next)).ok_or_else(malformed)?;
+        let mut look = Look { end: first(&rows, 0)?, micros: first(&rows, 1)?, running, tables: BTreeMap::new() };
         let wanted =
             tables.map(|it| format!("({}::oid, {}, {})", it.oid, literal(&it.name.schema), literal(&it.name.name)));
         let wanted = Vec::from_iter(wanted).join(", ");
@@ -110,9 +119,25 @@ impl Connection {
         Ok(look)
     }
 
-    /// Whether the table has a row that this transaction has written or, with `or_earlier`, one that began before it.
-    /// Without the right to see that, any row counts.
-    pub async fn has_rows_of(&mut self, oid: u32, xid: u32, or_earlier: bool) -> Result<bool> {
+    /// Whether the table has a row that this transaction has written.
+    pub async fn has_rows_of(&mut self, oid: u32, xid: u32) -> Result<bool> {
+        self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')")).await
+    }
+
+    /// Whether the table's rows may stem from those that it had when this transaction ended. They cannot if the first that was
+    /// ever written is still there, and is younger.
+    pub async fn may_have_had_rows(&mut self, oid: u32, xid: u32) -> Result<bool> {
+        let question = |sample: &str, name: &str| {
+            format!(
+                "EXISTS ({sample} WHERE age(xmin) >= age('{xid}'::xid)) \
+                 OR EXISTS ({sample}) AND NOT EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)')"
+            )
+        };
+        self.ask_of_rows(oid, question).await
+    }
+
+    /// `question` gets a query of its first rows, and its name. Without the right to read those, any row means yes.
+    async fn ask_of_rows(&mut self, oid: u32, question: impl Fn(&str, &str) -> String) -> Result<bool> {
         let query = format!(
             "SELECT oid::regclass, has_table_privilege(oid, 'SELECT'), relkind = 'p' OR pg_relation_size(oid) > 0 \
              FROM pg_class WHERE oid = {oid}"
@@ -122,13 +147,21 @@ impl Connection {
         if may_read != "t" {
             return Ok(has_pages == "t");
         }
-        let comparison = if or_earlier { ">=" } else { "=" };
-        let query = format!(
-            "SELECT 1 FROM (SELECT xmin FROM {name} LIMIT {SAMPLED_ROWS}) sample \
-             WHERE age(xmin) {comparison} age('{xid}'::xid) LIMIT 1"
-        );
-        Ok(!self.query(&query).await?.is_empty())
+        let sample = format!("SELECT FROM (SELECT xmin FROM {name} LIMIT {SAMPLED_ROWS}) sample");
+        Ok(self.query(&format!("SELECT {}", question(&sample, &name))).await?.concat() == ["t"])
     }
+}
+
+impl Look {
+    /// Whether it has seen what this committed transaction did. The stream can have one before it is visible to queries.
+    pub fn has_seen(&self, xid: u32) -> bool {
+        is_before(xid, self.running.1) && !self.running.0.contains(&xid)
+    }
+}
+
+/// Xids wrap around.
+pub fn is_before(xid: u32, other: u32) -> bool {
+    (xid.wrapping_sub(other) as i32) < 0
 }
 
 impl Seen {

@@ -50,7 +50,7 @@ impl Connection {
             let message = format!("publication \"{name}\" does not exist on the source");
             return Err(Error::new(SqlState::UNDEFINED_OBJECT, message));
         }
-        let names = Vec::from_iter(publications.iter().map(|name| literal(name))).join(", ");
+        let names = literals(publications);
         let from = format!(
             "FROM pg_publication_tables p JOIN pg_namespace n ON n.nspname = p.schemaname \
              JOIN pg_class c ON (c.relnamespace, c.relname) = (n.oid, p.tablename) WHERE p.pubname IN ({names})"
@@ -79,6 +79,15 @@ impl Connection {
             all.entry(parsed(&oid)?).and_modify(|it| it.table.columns.push(column));
         }
         Ok(all.into_values().collect())
+    }
+
+    /// Whether one of them leaves out all inserts, updates or deletes.
+    pub async fn leaves_out_changes(&mut self, publications: &[String]) -> Result<bool> {
+        let query = format!(
+            "SELECT 1 FROM pg_publication WHERE pubname IN ({}) AND NOT (pubinsert AND pubupdate AND pubdelete)",
+            literals(publications)
+        );
+        Ok(!self.query(&query).await?.is_empty())
     }
 
     /// Gives its name, and the position from which on it has all changes. It waits for the source's open transactions, and ends
@@ -225,6 +234,10 @@ fn unfit(message: &str) -> Error {
 
 pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
+}
+
+fn literals(texts: &[String]) -> String {
+    Vec::from_iter(texts.iter().map(|text| literal(text))).join(", ")
 }
 
 pub fn parsed<T: FromStr>(text: &str) -> Result<T> {

@@ -3,10 +3,9 @@
 use std::{collections::HashSet, sync::Arc};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
-use catalog::Snapshot;
 use expression::ColumnBuilder;
 use futures::{StreamExt, stream};
-use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, hash::key_hashes, interrupt, schema_of};
+use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, hash::key_hashes, schema_of};
 use sql::{Parsed, ReplicatedChanges, Statement};
 use timeouts::Deadline;
 
@@ -43,7 +42,7 @@ impl Target {
     async fn apply_rows(&mut self, relation: &Relation, identity: &Identity, rows: Vec<Row>) -> Result<()> {
         self.start_writing().await?;
         let snapshot = self.snapshot().await?;
-        let own_key = own_key(&snapshot, relation, identity)?;
+        let own_key = relations::own_key(&snapshot, relation, identity)?;
         let mut changes = if identity.kind == Kind::Whole {
             // Rows that are equal here are changed one at a time.
             describe(relation, identity, own_key, &rows)
@@ -85,19 +84,6 @@ fn names_several(relation: &Relation, identity: &Identity) -> Error {
         .with_hint(format!("Delete the rows that the source does not have. {CLEARER_IDENTITY}"))
 }
 
-/// The places, among the source's columns, of a key of our table that lies within the identity. No two rows agree in it.
-fn own_key(snapshot: &Snapshot, relation: &Relation, identity: &Identity) -> Result<Option<Vec<usize>>> {
-    let Some(table) = interrupt::caught(|| snapshot.table(&relation.name))? else { return Ok(None) };
-    let place = |&at: &usize| {
-        let own = Some(&table.columns[at]).filter(|own| own.not_null || identity.kind != Kind::Whole)?;
-        identity.places.iter().copied().find(|&place| relation.columns[place].name == own.name)
-    };
-    let mut key: Option<Vec<_>> =
-        table.properties.enforced_keys().find_map(|(_, key)| key.columns.iter().map(place).collect());
-    key.iter_mut().for_each(|key| key.sort_unstable());
-    Ok(key)
-}
-
 /// It names only what some row needs, since each part makes the statement dearer.
 fn describe(
     relation: &Relation,
@@ -112,7 +98,9 @@ fn describe(
         pairs.zip(&mut is_changed).for_each(|((old, new), is_changed)| *is_changed |= old != new);
     }
     let any = |old, new| rows.iter().any(|row| (row.old.is_some(), row.new.is_some()) == (old, new));
-    let unchanged = places.iter().zip(is_changed).filter(|(_, is_changed)| !is_changed);
+    // Only in the columns that find a row is ours known to have the old values.
+    let finds = |place: &usize| key.as_ref().is_none_or(|key| key.contains(place));
+    let unchanged = places.iter().zip(is_changed).filter(|(place, is_changed)| !is_changed && finds(place));
     ReplicatedChanges {
         table: relation.name.clone(),
         columns: relation.columns.iter().map(|column| column.name.clone()).collect(),

@@ -131,6 +131,12 @@ impl WriteBinder<'_, '_> {
             Type::LongNumeric | Type::Real | Type::Double | Type::Interval | Type::Json | Type::Jsonb => {
                 self.queries.cast(value, Type::Text, Coercion::Explicit)
             }
+            Type::Bpchar if value.ty().is_array() => self.queries.cast(value, Type::Text, Coercion::Explicit),
+            // A cast would drop its trailing spaces.
+            Type::Bpchar => {
+                let text = self.queries.call("concat", vec![value.clone()])?;
+                Ok(tree::choose(tree::is_null(value), tree::null(Type::Text), text))
+            }
             _ => Ok(value),
         };
         let values = values.into_iter().map(exact).try_collect()?;
