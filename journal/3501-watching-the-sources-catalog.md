@@ -31,6 +31,7 @@ The catalog is today's, and the stream may be far behind.
 
 A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others. Any other new partition is asked for rows that are no younger than its ATTACH.
 The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
+That can stop a subscription for nothing: if an empty table is attached, and its first row is written and changed before the next look. A stop can be skipped, and a missed row cannot be seen.
 
 ### Ending the stop
 

@@ -97,7 +97,7 @@ async fn changes_of_the_catalog_that_leave_the_rows_alone_do_not_stop_it() {
         for change in changes {
             pair.theirs.run(change).await;
         }
-        pair.theirs.run("UPDATE t SET b = b + 1; INSERT INTO marks VALUES (1)").await;
+        pair.theirs.run("UPDATE t SET b = b + 1 WHERE id < 30; INSERT INTO marks VALUES (1)").await;
         pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
         pair.agree_on("SELECT * FROM marks").await;
         pair.agree_on("SELECT id, a, b, c FROM t").await;
