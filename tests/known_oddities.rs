@@ -22,6 +22,11 @@ const ODDITIES: &[(&str, &str)] = &[
     ("EXECUTE p ('1' || '2')", "42804"),
     ("EXECUTE p (('12'))", "12"),
     ("EXECUTE p (1.5)", "2"),
+    (
+        "SELECT sum(x) OVER (ORDER BY n ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW)
+        FROM unnest(ARRAY[0.1, 9, 0.2, 0.3]::float8[]) WITH ORDINALITY v (x, n) ORDER BY n OFFSET 1",
+        "0.6000000000000001",
+    ),
     // It is how asyncpg sends `date.max`.
     ("SELECT 'infinity'::date", "infinity"),
 ];
@@ -63,11 +68,6 @@ const OPEN: &[(&str, &str)] = &[
     (
         "SELECT extract(year FROM t) FROM unnest(ARRAY[date 'infinity']) t",
         "Infinity",
-    ),
-    (
-        "SELECT sum(x) OVER (ORDER BY n ROWS BETWEEN 1 PRECEDING AND 2 FOLLOWING EXCLUDE CURRENT ROW)
-        FROM unnest(ARRAY[0.1, 9, 0.2, 0.3]::float8[]) WITH ORDINALITY v (x, n) ORDER BY n OFFSET 1",
-        "0.6000000000000001",
     ),
 ];
 

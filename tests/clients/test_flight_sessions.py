@@ -786,3 +786,20 @@ def test_an_unknown_database_is_refused_wherever_it_is_named(cluster, ids):
         connection.adbc_current_catalog = "shardline"
         cursor.adbc_ingest("t", pa.table({"id": [3]}), mode="append", catalog_name="postgres")
     assert ids() == [3]
+
+
+def test_a_temporary_view_goes_with_its_connection_and_the_session_is_told(cluster, ids):
+    client = Client(cluster, Raw.channel_to(cluster))
+    client.update("CREATE TEMP VIEW v AS TABLE t")
+    client.channel.close()
+    with psycopg.connect(cluster.dsn, autocommit=True) as admin:
+
+        def is_dropped():
+            with contextlib.suppress(psycopg.errors.DependentObjectsStillExist, psycopg.errors.SerializationFailure):
+                return admin.execute("DROP TABLE t")
+
+        eventually(is_dropped)
+    client.channel = Raw.channel_to(cluster)
+    assert state(client.ticket, "TABLE v") == "55000"
+    client.update("DISCARD TEMP")
+    assert state(client.ticket, "TABLE v") == "42P01"

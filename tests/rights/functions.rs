@@ -57,7 +57,7 @@ async fn a_function_in_sql_and_a_write_in_a_with_have_only_the_callers_rights() 
     admin
         .run(
             "GRANT CREATE ON SCHEMA public TO ann; SET ROLE bob;
-            CREATE FUNCTION hr.paid() RETURNS bigint RETURN (SELECT sum(amount) FROM hr.pay);
+            CREATE FUNCTION hr.paid() RETURNS bigint STABLE RETURN (SELECT sum(amount) FROM hr.pay);
             CREATE VIEW hr.shown AS SELECT hr.paid(); GRANT SELECT ON hr.shown TO ann; RESET ROLE",
         )
         .await;

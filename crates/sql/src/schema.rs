@@ -102,9 +102,9 @@ pub trait Schema {
         true
     }
 
-    /// False until all nodes' builds can store `Returns::RowsOfSource`.
+    /// False while a node's build could not store `Returns::RowsOfSource`.
     fn follows_returned_rows(&self) -> bool {
-        false
+        true
     }
 
     fn schema_comment(&self, _name: &str) -> Option<String> {

@@ -12,13 +12,23 @@ use arrow::{
 use super::tape::Cursor;
 
 /// Neither end of a frame may lie before that of the frame before it. None if a sum may have overflowed.
-pub async fn sums<T>(terms: &mut Cursor<'_>, frames: &[Range<u64>]) -> model::Result<Option<ArrayRef>>
+///
+/// Each goes on from its sum among the `earlier` ones, if those are given.
+pub async fn sums<T>(
+    terms: &mut Cursor<'_>,
+    frames: &[Range<u64>],
+    earlier: Option<&ArrayRef>,
+) -> model::Result<Option<ArrayRef>>
 where
     T: ArrowPrimitiveType<Native: AddAssign + Neg<Output = T::Native> + Into<f64>>,
 {
     // Only -0 leaves every first term as it is.
     let (mut sums, mut has_terms) = (vec![-T::Native::default(); frames.len()], vec![false; frames.len()]);
     let (mut open, mut marked, mut magnitude) = (0..0, 0, 0.0);
+    for (at, sum) in earlier.into_iter().flat_map(|it| it.as_primitive::<T>().iter().enumerate()) {
+        (sums[at], has_terms[at]) = (sum.unwrap_or(sums[at]), sum.is_some());
+        magnitude = Some(sums[at].into().abs()).filter(|it| it.is_finite()).unwrap_or(0.0).max(magnitude);
+    }
     for row in frames.first().zip(frames.last()).map_or(0..0, |(first, last)| first.start..last.end) {
         if !terms.rows.contains(&row) {
             memory::check()?;

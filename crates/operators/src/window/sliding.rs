@@ -86,8 +86,8 @@ impl<A: Accumulator> Sliding for FloatSums<'_, A> {
                 parts[part].extend_from_slice(run);
             }
             let apart = match self.in_order.ty {
-                Type::Real => side_by_side::sums::<Float32Type>(&mut self.terms, &parts[1]).await?,
-                _ => side_by_side::sums::<Float64Type>(&mut self.terms, &parts[1]).await?,
+                Type::Real => side_by_side::sums::<Float32Type>(&mut self.terms, &parts[1], None).await?,
+                _ => side_by_side::sums::<Float64Type>(&mut self.terms, &parts[1], None).await?,
             };
             let Some(apart) = apart else { return self.in_order.over(frames).await };
             Ok(interleave(&[&self.in_order.over(&parts[0]).await?, &apart], &places)?)

@@ -78,7 +78,7 @@ impl Directory<'_> {
     /// The present name of the relation whose rows it returns.
     fn returned_relation(&self, function: &View) -> Option<String> {
         let (_, source) = function.returned_source()?;
-        let table = self.schema.table_by_origin(source.table?).map(|table| table.full_name());
+        let table = source.table.and_then(|id| self.schema.table_by_origin(id)).map(|table| table.full_name());
         let name = table.or_else(|| Some(self.schema.view_read_by(source)?.name.clone()))?;
         let has_it = |schema: &&str| self.names.relations.contains_key(&FullName::new(schema, &name.name));
         let is_visible = self.lookup_path().find(has_it) == Some(&name.schema);

@@ -128,7 +128,7 @@ impl DefinitionBinder<'_, '_> {
         {
             let known =
                 named.visible_columns().into_iter().filter_map(|(at, it)| Some((source.columns.get(at)?, it.ty)));
-            if source.table.is_none() || is_temporary(&source.name.schema) || !self.schema.follows_returned_rows() {
+            if source.name.is_system() || is_temporary(&source.name.schema) || !self.schema.follows_returned_rows() {
                 return Ok((Returns::Table, known.map(|(name, ty)| unmodified(name, ty)).collect(), None));
             }
             let columns = known.map(|(name, ty)| TableColumn { name: name.clone(), ty, not_null: false });
