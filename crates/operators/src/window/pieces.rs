@@ -62,7 +62,7 @@ impl<'a> InPieces<'a> {
             places.push(distinct.len() as u32 - 1);
         }
         let mut sums = take(first, &UInt32Array::from(distinct.clone()), None)?;
-        for piece in 1..3 {
+        for piece in [1, 2] {
             let ranges = Vec::from_iter(distinct.iter().map(|&at| frames[at as usize][piece].clone()));
             let added = match self.ty {
                 Type::Real => side_by_side::sums::<Float32Type>(terms, &ranges, Some(&sums)).await?,
