@@ -89,3 +89,36 @@ async fn the_catalog_outlives_its_voters() {
     cluster.launcher(&restart).await;
     assert_eq!(cluster.connect(voters[0]).await.row("SELECT count(*) FROM old").await, "200000");
 }
+
+#[tokio::test]
+async fn a_recovery_is_refused_beside_a_voter_that_the_copy_does_not_list_and_names_what_it_loses() {
+    let cluster = Cluster::start_with(6, "--memory 128MiB --threads 1").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE orders AS SELECT n FROM generate_series(1, 200000) n").await;
+    let voters = async |client: &Client| {
+        let rows = client.rows("SELECT substr(node, 2) FROM shardline.nodes WHERE is_voter ORDER BY id").await;
+        Vec::from_iter(rows.iter().map(|number| number.parse::<usize>().unwrap()))
+    };
+    eventually("it has five voters", async || voters(&client).await.len() == 5).await;
+    let first = voters(&client).await;
+    let standby = (1..=6).find(|number| !first.contains(number)).unwrap();
+    let names_it = |report: String| report.contains("The table orders loses");
+    eventually("the copy has the table", async || recover(&cluster, standby, &[]).await.is_ok_and(names_it)).await;
+
+    cluster.launcher("add --nodes 1").await;
+    let now = chrono::Utc::now().to_rfc3339_opts(chrono::SecondsFormat::Millis, true);
+    client.run("CREATE TABLE later (n int)").await;
+    let is_later = |report: String| report.split("acknowledged before ").nth(1).is_some_and(|time| *time > *now);
+    eventually("the copy lists it", async || recover(&cluster, standby, &[]).await.is_ok_and(is_later)).await;
+    cluster.kill([standby]).await;
+    client.run(&format!("DRAIN NODE 'n{}'", first[4])).await;
+    let seventh = cluster.connect(7).await;
+    eventually("the seventh votes", async || voters(&seventh).await.contains(&7)).await;
+    cluster.kill(first).await;
+    assert!(recover(&cluster, standby, &["--confirm"]).await.unwrap_err().contains("n7 still listens"));
+
+    std::fs::remove_file(cluster.node(standby).data.join("secret-path")).unwrap();
+    assert!(recover(&cluster, standby, &["--confirm"]).await.unwrap_err().contains("--secret-file"));
+    cluster.kill([7]).await;
+    recover(&cluster, standby, &["--confirm"]).await.unwrap();
+}

@@ -79,6 +79,8 @@ pub enum Request {
     Began { version: Version, table: TableId },
     /// From the leader to any voter, for its clock and its free space. It needs `ClusterVersion::V10`.
     Gauges,
+    /// From the leader to a standby, which answers once its disk has the log through this index. It needs `ClusterVersion::V10`.
+    CopyThrough(u64),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -179,6 +181,7 @@ impl Request {
             | Self::Leaving(_)
             | Self::Vitals
             | Self::Gauges
+            | Self::CopyThrough(_)
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)

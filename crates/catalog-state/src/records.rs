@@ -105,12 +105,20 @@ pub struct Layout {
 
 impl Layout {
     /// `members` must be in the order of their ids.
-    pub fn shard_map<'a>(self, members: impl IntoIterator<Item = &'a Member>, version: ClusterVersion) -> ShardMap {
+    pub fn shard_map<'a>(
+        self,
+        members: impl IntoIterator<Item = &'a Member>,
+        voters: &[NodeId],
+        version: ClusterVersion,
+    ) -> ShardMap {
         let mut nodes: Vec<_> = members.into_iter().filter_map(Member::placeable).collect();
         if version >= ClusterVersion::V9 {
             placement::spread_groups(&mut nodes);
         }
-        placement::lay_out(&nodes, self.first_shard, self.generation)
+        // The first write may come before the last node has got its vote.
+        let due = placement::choose_voters(&nodes, &voters.iter().copied().collect());
+        let voters = Vec::from_iter(due.into_iter().filter(|_| version >= ClusterVersion::V10));
+        placement::lay_out_around(&nodes, &voters, self.first_shard, self.generation)
     }
 }
 

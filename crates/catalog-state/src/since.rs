@@ -44,6 +44,7 @@ impl Command {
             Self::BeginWrites(_) => V3,
             Self::DrawWithOffset { .. } => ClusterVersion::V5,
             Self::KeepReadable(_) => ClusterVersion::V7,
+            Self::EndDrains(_) => ClusterVersion::V10,
         }
     }
 }

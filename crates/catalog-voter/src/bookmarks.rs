@@ -43,7 +43,7 @@ impl Voter {
             }
             let held = ages.tick(&bookmarks, applied.version, applied.gc_watermark);
             if !held.is_empty() && node.follower.latest().members().iter().all(|member| !member.is_full) {
-                self.office.lock().leases.renew_each(&held, &[]);
+                self.office.lock().leases.keep_files_of(&held);
             }
         }
     }

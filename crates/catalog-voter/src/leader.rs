@@ -170,7 +170,7 @@ impl Voter {
 
     async fn end_leases(&self, node: &CatalogNode) -> Infallible {
         let (mut ticks, mut at_last_tick) = (0, self.machine.applied().borrow().version);
-        let mut readable_ticks = 0;
+        let (mut readable_ticks, mut drain_ticks) = (0, 0);
         loop {
             let applied = self.machine.applied().borrow().clone();
             let lapsed = self.office.lock().leases.tick(applied.version, &applied.intents.open);
@@ -191,7 +191,15 @@ impl Voter {
             {
                 self.propose(Command::KeepReadable(lapsed.readable)).await;
                 readable_ticks = 0;
+            } else if lapsed.oldest_pin > lapsed.gc_watermark
+                && drain_ticks >= COLLECT_EVERY_TICKS
+                && applied.cluster_version >= ClusterVersion::V10
+                && node.follower.latest().members().iter().any(|member| member.state == MemberState::Draining)
+            {
+                self.propose(Command::EndDrains(lapsed.oldest_pin)).await;
+                drain_ticks = 0;
             }
+            drain_ticks += 1;
             readable_ticks += 1;
             at_last_tick = applied.version;
             let nodes = node.follower.latest().members().iter().filter(|it| it.state == MemberState::Active).count();

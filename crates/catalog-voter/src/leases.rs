@@ -19,6 +19,8 @@ pub struct Leases {
     oldest: VecDeque<Version>,
     /// The versions that were renewed one by one, each with the ticks that are left of its lease.
     held: BTreeMap<Version, usize>,
+    /// Those of them that a node has renewed, and not only the leader for a bookmark.
+    pinned: BTreeMap<Version, usize>,
     /// For how many ticks each open intent has not been renewed.
     silent: BTreeMap<IntentId, usize>,
 }
@@ -29,14 +31,22 @@ pub struct Lapsed {
     pub gc_watermark: Version,
     /// Nor any other than these.
     pub readable: Readable,
+    /// Only bookmarks keep a version below this.
+    pub oldest_pin: Version,
     pub intents: Vec<IntentId>,
 }
 
 impl Leases {
     /// Unlike `renew`, it keeps no files for the versions between the pins.
     pub fn renew_each(&mut self, pins: &[Version], intents: &[IntentId]) {
-        self.held.extend(pins.iter().map(|&pin| (pin, LEASE_TICKS)));
+        self.pinned.extend(pins.iter().map(|&pin| (pin, LEASE_TICKS)));
+        self.keep_files_of(pins);
         self.renew(None, intents);
+    }
+
+    /// Unlike `renew_each`, it holds up no drain.
+    pub fn keep_files_of(&mut self, versions: &[Version]) {
+        self.held.extend(versions.iter().map(|&version| (version, LEASE_TICKS)));
     }
 
     pub fn renew(&mut self, oldest_pin: Option<Version>, intents: &[IntentId]) {
@@ -55,18 +65,21 @@ impl Leases {
             from = self.oldest.iter().copied().fold(latest, Version::min);
             self.oldest.pop_front();
         }
+        let oldest_pin = self.pinned.keys().next().map_or(from, |&pin| pin.min(from));
         let from = self.held.keys().nth(MOST_HELD_VERSIONS).map_or(from, |&first_unlisted| first_unlisted.min(from));
         let readable = Readable { from, held: self.held.range(..from).map(|(&version, _)| version).collect() };
         let gc_watermark = readable.held.first().copied().unwrap_or(from);
-        self.held.retain(|_, ticks| {
-            *ticks -= 1;
-            *ticks > 0
-        });
+        for leases in [&mut self.held, &mut self.pinned] {
+            leases.retain(|_, ticks| {
+                *ticks -= 1;
+                *ticks > 0
+            });
+        }
         self.silent =
             open.iter().map(|intent| (*intent, self.silent.get(intent).map_or(0, |ticks| ticks + 1))).collect();
         let intents =
             self.silent.iter().filter(|(_, ticks)| **ticks >= LEASE_TICKS).map(|(intent, _)| *intent).collect();
-        Lapsed { gc_watermark, readable, intents }
+        Lapsed { gc_watermark, readable, oldest_pin, intents }
     }
 }
 

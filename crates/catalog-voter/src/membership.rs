@@ -72,6 +72,7 @@ pub struct Membership {
     /// Whether this process has ever tried to open the file.
     has_taken_part: AtomicBool,
     unreadable_tries: AtomicUsize,
+    pub(super) standby: crate::standby::Standby,
 }
 
 impl Membership {
@@ -93,6 +94,7 @@ impl Membership {
             gone,
             has_taken_part,
             unreadable_tries,
+            standby: Default::default(),
         }
     }
 

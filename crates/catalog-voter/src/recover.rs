@@ -3,7 +3,7 @@
 //! Only an operator may ask for that, since the commits after the copy are lost. The node must not be running.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Seek},
     path::{Path, PathBuf},
@@ -13,10 +13,16 @@ use std::{
 
 use catalog_copy::{
     Snapshot,
-    identity::{Identity, sync_parent},
+    identity::{Badge, Identity, sync_parent},
 };
-use catalog_state::{Limits, state::rows::Space};
-use model::{Error, Result, SqlState};
+use catalog_state::{
+    Limits,
+    state::{
+        objects::{NEWEST, Overlay},
+        rows::Space,
+    },
+};
+use model::{Error, FullName, Result, SqlState};
 use openraft::{Membership, StoredMembership, storage::RaftStateMachine};
 use tempfile::TempDir;
 
@@ -39,8 +45,8 @@ pub struct Replayed {
     pub snapshot: Snapshot,
     /// It has every commit that was acknowledged before then, by the standby's clock.
     pub complete_at: SystemTime,
-    /// The segments of which no node but the voters has a copy.
-    pub segments_on_voters: u64,
+    /// The tables with segments of which no node but the voters has a copy, each with their number.
+    pub segments_on_voters: BTreeMap<FullName, u64>,
     identity: Identity,
     dir: PathBuf,
     machine: Machine,
@@ -65,9 +71,20 @@ impl Replayed {
         }
         let complete_at = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
         let voters = snapshot.voters().to_vec();
-        let report = machine.scan(move |inventory, rows| inventory.replication(rows, &voters)).await?;
-        let segments_on_voters = report.tables.values().map(|shortfall| shortfall.unavailable).sum();
+        let name_losses = machine.scan(move |inventory, rows| {
+            let mut named = BTreeMap::new();
+            for (id, shortfall) in inventory.replication(rows, &voters)?.tables {
+                let table = Overlay::default().over(rows, NEWEST).table(id)?.filter(|_| shortfall.unavailable > 0);
+                named.extend(table.map(|table| (table.full_name(), shortfall.unavailable)));
+            }
+            Ok(named)
+        });
+        let segments_on_voters = name_losses.await?;
         Ok(Self { snapshot, complete_at, segments_on_voters, identity, dir: dir.into(), machine, folder })
+    }
+
+    pub fn badge(&self) -> Badge {
+        self.identity.badge.expect("a copy without one is not opened")
     }
 
     /// It can be repeated until it has succeeded.

@@ -1,13 +1,16 @@
 //! A few nodes without a vote keep a copy of the catalog, from which an operator can recover it if the voters are lost.
 //!
-//! A standby applies nothing, and no commit waits for it. It asks the leader for the state once, and then for the entries
-//! of the log that follow, and appends all of that to one file (journal 3001).
+//! A standby applies nothing. It asks the leader for the state once, and then for the entries of the log that follow, and
+//! appends all of that to one file (journal 3001). Only what `safeguard` names waits for it.
 
 use std::{collections::BTreeSet, convert::Infallible, io, time::Duration};
 
 use catalog_copy::{HistoryMark, Snapshot, client::no_majority, node::CatalogNode, protocol::Request};
 use model::{ClusterVersion, Error, NodeId, Result, SqlState};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use transport::Channel;
 
 use crate::{
@@ -18,6 +21,7 @@ use crate::{
     membership::Membership,
     network::{Message, Network},
     raft::LogId,
+    safeguard::STANDBY_WAIT,
     standby_file::{self, Frame, StandbyFile},
     voter::Voter,
 };
@@ -35,6 +39,14 @@ const LOOK_EVERY: Duration = Duration::from_secs(3);
 /// A former standby keeps its copy until its successor is sure to have one.
 const FORMER_COPY_STAYS: Duration = Duration::from_secs(600);
 
+#[derive(Default)]
+pub struct Standby {
+    /// The leader that last asked for a copy at once.
+    urged_by: watch::Sender<Option<NodeId>>,
+    /// The index of the last entry that is on the disk.
+    copied: watch::Sender<u64>,
+}
+
 pub fn standbys(snapshot: &Snapshot) -> BTreeSet<NodeId> {
     let others = snapshot.members().iter().filter(|it| !it.is_full && !snapshot.voters().contains(&it.id));
     let is_understood = snapshot.cluster_version() >= ClusterVersion::V8;
@@ -46,22 +58,33 @@ pub fn standbys(snapshot: &Snapshot) -> BTreeSet<NodeId> {
 }
 
 impl Membership {
+    /// Ends once the copy has the entry, which must be committed.
+    pub async fn copy_through(&self, leader: NodeId, index: u64) -> Result<()> {
+        let mut copied = self.standby.copied.subscribe();
+        if *copied.borrow() < index {
+            self.standby.urged_by.send_replace(Some(leader));
+        }
+        match timeout(STANDBY_WAIT, copied.wait_for(|&copied| copied >= index)).await {
+            Ok(Ok(_)) => Ok(()),
+            _ => Err(Error::new(SqlState::NODE_UNAVAILABLE, "this standby is behind")),
+        }
+    }
+
     /// Keeps this node's copy current while it is a standby. It does nothing while the catalog does not change.
     pub async fn stand_by(&self, node: &CatalogNode) -> Infallible {
         let (mut changes, network) = (node.follower.changes(), self.network(node));
         let (mut copy, mut last_stood_by) = (None, Some(Instant::now()));
+        let (mut urged_by, mut urging) = (self.standby.urged_by.subscribe(), None);
         loop {
             changes.mark_unchanged();
-            if standbys(&node.follower.latest()).contains(&node.id) {
+            // The leader may know before this node that it is a standby.
+            let rest = if urging.is_some() || standbys(&node.follower.latest()).contains(&node.id) {
                 last_stood_by = Some(Instant::now());
-                match self.refresh(node, &network, &mut copy).await {
-                    Ok(entries) => sleep(if entries >= BUSY_ENTRIES { BUSY_REST } else { REST }).await,
+                match self.refresh(urging.or(node.client.leader()), &network, &mut copy).await {
+                    Ok(entries) => Some(if entries >= BUSY_ENTRIES { BUSY_REST } else { REST }),
                     Err(error) => {
                         tracing::debug!(%error, "this standby's copy of the catalog is behind");
-                        sleep(REST).await;
-                        // Only the leader answers this, so it shows who leads now.
-                        let _ = node.client.ask::<bool>(Request::Contains(HistoryMark::default())).await;
-                        continue;
+                        None
                     }
                 }
             } else {
@@ -70,15 +93,27 @@ impl Membership {
                     let dir = self.dir.clone();
                     let _ = blocking(move || standby_file::remove(&dir)).await;
                 }
-                sleep(LOOK_EVERY).await;
-            }
-            let _ = changes.changed().await;
+                Some(LOOK_EVERY)
+            };
+            let is_due = async {
+                sleep(rest.unwrap_or(REST)).await;
+                match rest {
+                    Some(_) => drop(changes.changed().await),
+                    // Only the leader answers this, so it shows who leads now.
+                    None => drop(node.client.ask::<bool>(Request::Contains(HistoryMark::default())).await),
+                }
+            };
+            urging = tokio::select! {
+                biased;
+                _ = urged_by.changed() => *urged_by.borrow_and_update(),
+                () = is_due => None,
+            };
         }
     }
 
     /// Gives the number of entries that it has appended.
-    async fn refresh(&self, node: &CatalogNode, network: &Network, copy: &mut Option<StandbyFile>) -> Result<u64> {
-        let leader = node.client.leader().ok_or_else(no_majority)?;
+    async fn refresh(&self, leader: Option<NodeId>, network: &Network, copy: &mut Option<StandbyFile>) -> Result<u64> {
+        let leader = leader.ok_or_else(no_majority)?;
         let (asked, before) = (Frame::now(), copy.as_ref().and_then(StandbyFile::last_entry));
         let after = before.filter(|_| copy.as_ref().is_some_and(|copy| !copy.is_mostly_log()));
         let (peer, mut fresh) = (network.peer(leader), None);
@@ -95,6 +130,7 @@ impl Membership {
             let Some(frame) = frame else {
                 let file = blocking(move || file.append(&asked).and_then(|()| file.commit()).map(|()| file)).await?;
                 let index = |entry: Option<LogId>| entry.map_or(0, |entry| entry.index);
+                self.standby.copied.send_replace(index(file.last_entry()));
                 return Ok(index(copy.insert(file).last_entry()).saturating_sub(index(before)));
             };
             *slot = Some(blocking(move || file.append(&frame).map(|()| file)).await?);
@@ -141,7 +177,10 @@ impl Voter {
             }
             let piece;
             (piece, rows) = blocking(move || io::Result::Ok((rows.next().transpose()?, rows))).await?;
-            let Some(piece) = piece else { return Ok(()) };
+            let Some(piece) = piece else {
+                self.office.lock().safeguard.are_silent = false;
+                return Ok(());
+            };
             send(Frame::Rows(piece)).await?;
         }
     }

@@ -2,6 +2,7 @@ use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
 use catalog_copy::{
     HistoryMark, TicketLimits,
+    node::CatalogNode,
     protocol::{Answer, Pinned, Request, Writes},
     rounds::Rounds,
 };
@@ -31,6 +32,7 @@ use crate::{
     network::Message,
     queue::Queue,
     raft::{LogId, Proposal, Types, Vote},
+    safeguard::{Safeguard, Stake},
     succession::Succession,
     transfers::{Transfers, index},
     vote_fence::{VoteFence, can_be_outnumbered},
@@ -76,6 +78,7 @@ pub struct Office {
     pub queue: Queue,
     pub judge: Judge,
     pub survey: Survey,
+    pub safeguard: Safeguard,
     /// The learners that are behind: how far the log of each has come, and since when.
     pub lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
 }
@@ -85,14 +88,14 @@ impl Voter {
         self.raft.is_leader()
     }
 
-    pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
+    pub async fn answer(&self, node: &CatalogNode, from: NodeId, request: Request) -> Answer {
         let answer = match request {
             Request::After(seen, request) => match self.shares_history(seen, &request).await {
-                Some(true) => self.try_answer(from, *request).await,
+                Some(true) => self.try_answer(node, from, *request).await,
                 Some(false) => Some(Answer::OtherHistory),
                 None => None,
             },
-            request => self.try_answer(from, request).await,
+            request => self.try_answer(node, from, request).await,
         };
         match answer {
             Some(answer) => answer,
@@ -182,7 +185,7 @@ impl Voter {
             && !entries.chain(request.prev_log_id).chain(request.leader_commit).all(fit_one_log)
     }
 
-    async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
+    async fn try_answer(&self, node: &CatalogNode, from: NodeId, request: Request) -> Option<Answer> {
         Some(match request {
             Request::Pull { position, through } => {
                 self.reach(through).await?;
@@ -267,7 +270,11 @@ impl Voter {
             }
             Request::Propose(command) => {
                 let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+                let stake = Stake::of(&command);
                 let outcome = self.write(command).await.ok()?;
+                if let (Some(stake), Ok(outcome)) = (stake, &outcome) {
+                    Box::pin(self.safeguard(node, stake, *outcome)).await;
+                }
                 if let Some(node) = returning {
                     self.office.lock().judge.hear(node, Evidence::Starting);
                 }
@@ -296,6 +303,7 @@ impl Voter {
             | Request::Bulletin(_)
             | Request::Leaving(_)
             | Request::Vitals
+            | Request::CopyThrough(_)
             | Request::TimeLink(_)
             | Request::Ballast => {
                 return None;

@@ -102,6 +102,12 @@ pub async fn write_off(transport: &Transport, through: SocketAddr, address: Sock
     knock(transport, through, &Knock::Gone { address, passes_on: true }).await.map(drop)
 }
 
+/// The addresses of those that the node at `address` takes for the voters. None unless a node of this cluster answers.
+pub async fn voters_known_at(transport: &Transport, badge: Badge, address: SocketAddr) -> Option<Vec<SocketAddr>> {
+    let other = timeout(timeouts::GREETING_ANSWER, knock(transport, address, &Knock::Who)).await.ok()?.ok()?;
+    (other.badge.cluster == badge.cluster).then(|| other.all_voters.into_iter().map(|(_, at)| at).collect())
+}
+
 impl Host {
     /// Tells the catalog that this node is back, and waits until its feed includes every commit before that.
     ///

@@ -542,7 +542,7 @@ impl Catalog {
 
     pub(crate) async fn own_statistics(&self, table: TableId) -> Option<bytes::Bytes> {
         let request = Request::Statistics { version: Version(0), table };
-        match self.host.membership.voter()?.answer(self.me(), request).await {
+        match self.host.membership.voter()?.answer(&self.node, self.me(), request).await {
             catalog_copy::protocol::Answer::Done(answer) => model::decode(&answer).unwrap(),
             _ => None,
         }

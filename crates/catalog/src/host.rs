@@ -81,8 +81,9 @@ impl Host {
             }
             (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),
             (Request::TimeLink(from), _) => Answer::of(self.node.time_link(from).await),
+            (Request::CopyThrough(index), _) => Answer::of(self.membership.copy_through(from, index).await),
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),
-            (request, Some(voter)) => voter.answer(from, request).await,
+            (request, Some(voter)) => voter.answer(&self.node, from, request).await,
             (_, None) => Answer::AskAnother { leader: self.node.client.leader() },
         }
     }

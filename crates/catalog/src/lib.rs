@@ -28,7 +28,7 @@ mod tests;
 mod ticket;
 mod wellness;
 
-pub use admission::{appoint, write_off};
+pub use admission::{appoint, voters_known_at, write_off};
 pub use catalog::{Catalog, unknown_outcome};
 pub use catalog_copy::{
     Class, HistoryMark, Needed, Snapshot, TicketLimits,

@@ -5,16 +5,21 @@ use std::{
 
 use model::NodeId;
 
-use crate::{EligibleNode, REPLICAS, SHARDS_PER_NODE};
+use crate::{EligibleNode, LEAST_NODES_TO_OUTLIVE_VOTERS, REPLICAS, SHARDS_PER_NODE};
 
 /// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
 const UNEVEN_ONE_IN: u64 = 10;
+
+/// To keep a replica off the voters, a node takes up to a fifth more than the average. Two of seven nodes need a sixth.
+const OVERLOAD_ONE_IN: u64 = 5;
 
 /// A shard map being worked on. Nodes, domains and shards are all positions here.
 pub struct Layout {
     ids: Vec<NodeId>,
     domains: Vec<usize>,
     is_full: Vec<bool>,
+    /// All false in a cluster that is too small to outlive its voters.
+    votes: Vec<bool>,
     /// How many replicas a shard should have, and over how many domains.
     replicas: usize,
     spread: usize,
@@ -40,12 +45,19 @@ impl Layout {
             nodes.iter().filter(|node| !full.contains(&node.id)).map(|node| node.domain).collect();
         Self {
             is_full: nodes.iter().map(|node| full.contains(&node.id)).collect(),
+            votes: vec![false; nodes.len()],
             ids: nodes.iter().map(|node| node.id).collect(),
             domains,
             replicas: REPLICAS.min(nodes.len()),
             spread: REPLICAS.min(with_room.len()),
             shards: Vec::new(),
             loads: vec![0; nodes.len()],
+        }
+    }
+
+    pub fn set_voters(&mut self, voters: &[NodeId]) {
+        if self.ids.len() >= LEAST_NODES_TO_OUTLIVE_VOTERS {
+            self.votes = self.ids.iter().map(|id| voters.contains(id)).collect();
         }
     }
 
@@ -67,8 +79,10 @@ impl Layout {
                 if holders.len() + missing_domains <= self.replicas {
                     break;
                 }
-                let dispensable =
-                    |&place: &usize| (self.sharing_domain(holders, holders[place]), self.loads[holders[place]]);
+                let dispensable = |&place: &usize| {
+                    let node = holders[place];
+                    (self.sharing_domain(holders, node), !self.is_last_beyond_voters(holders, node), self.loads[node])
+                };
                 let place = (0..holders.len()).max_by_key(dispensable).expect("there are too many holders");
                 let node = self.shards[shard].holders.remove(place);
                 self.loads[node] -= self.shards[shard].share;
@@ -112,11 +126,15 @@ impl Layout {
     /// loads.
     pub fn balance_replicas(&mut self) {
         while let Some((shard, place, to)) = self.best_move() {
-            let Placed { share, holders } = &mut self.shards[shard];
-            self.loads[holders[place]] -= *share;
-            self.loads[to] += *share;
-            holders[place] = to;
+            self.move_replica(shard, place, to);
         }
+    }
+
+    fn move_replica(&mut self, shard: usize, place: usize, to: usize) {
+        let Placed { share, holders } = &mut self.shards[shard];
+        self.loads[holders[place]] -= *share;
+        self.loads[to] += *share;
+        holders[place] = to;
     }
 
     fn best_move(&self) -> Option<(usize, usize, usize)> {
@@ -134,41 +152,73 @@ impl Layout {
             let is_worth_it = |to: u64, from: u64| evens_out(from, to, *share) && from - to > from / UNEVEN_ONE_IN;
             let mut lighter = emptiest.iter().copied().take_while(|&to| is_worth_it(self.loads[to], self.loads[from]));
             let spread = || self.spread.max(self.domains_of(holders.iter().copied()));
-            let to = lighter.find(|to| !holders.contains(to) && self.domains_of(staying().chain([*to])) >= spread())?;
+            let to = lighter.find(|&to| {
+                !(holders.contains(&to) || self.votes[to] && self.is_last_beyond_voters(holders, from))
+                    && self.domains_of(staying().chain([to])) >= spread()
+            })?;
             Some((shard, place, to))
         })
     }
 
-    /// A shard that lies wholly on these nodes trades its last replica for one of an equal shard, so no load changes.
-    pub fn keep_one_beyond(&mut self, nodes: &[NodeId]) {
-        let is_among = Vec::from_iter(self.ids.iter().map(|id| nodes.contains(id)));
-        for shard in 0..self.shards.len() {
-            if self.shards[shard].holders.iter().all(|&node| is_among[node])
-                && let Some((place, other, other_place)) = self.best_trade(shard, &is_among)
-            {
-                let (from, to) = (self.shards[shard].holders[place], self.shards[other].holders[other_place]);
-                (self.shards[shard].holders[place], self.shards[other].holders[other_place]) = (to, from);
+    /// A shard that lies wholly on voters trades a replica for one of an equal shard, so that no load changes. If there is no
+    /// such trade, a node without a vote takes it on top of its share.
+    pub fn keep_one_beyond_voters(&mut self) {
+        let mut has_changed = true;
+        // It ends, since no step here leaves a shard on voters alone that was not.
+        while std::mem::take(&mut has_changed) {
+            for shard in 0..self.shards.len() {
+                if !self.shards[shard].holders.iter().all(|&node| self.votes[node]) {
+                    continue;
+                }
+                if let Some((place, other, other_place)) = self.best_trade(shard) {
+                    let (from, to) = (self.shards[shard].holders[place], self.shards[other].holders[other_place]);
+                    self.move_replica(shard, place, to);
+                    self.move_replica(other, other_place, from);
+                    has_changed = true;
+                } else if let Some((place, to)) = self.best_overload(shard) {
+                    self.move_replica(shard, place, to);
+                    has_changed = true;
+                }
+            }
+            if has_changed {
+                self.balance_replicas();
             }
         }
     }
 
+    fn is_last_beyond_voters(&self, holders: &[usize], node: usize) -> bool {
+        holders.iter().all(|&holder| self.votes[holder] == (holder != node))
+    }
+
+    /// Whether the node may take the place of one of the holders, and leaves one of them without a vote.
+    fn may_take(&self, holders: &[usize], place: usize, node: usize) -> bool {
+        let changed = (0..holders.len()).map(|at| if at == place { node } else { holders[at] });
+        !self.is_full[node]
+            && !holders.contains(&node)
+            && self.domains_of(changed.clone()) >= self.domains_of(holders.iter().copied())
+            && changed.clone().any(|node| !self.votes[node])
+    }
+
+    fn best_overload(&self, shard: usize) -> Option<(usize, usize)> {
+        let Placed { share, holders } = &self.shards[shard];
+        let all: u64 = self.loads.iter().sum();
+        let most = (all + all / OVERLOAD_ONE_IN) / self.ids.len() as u64;
+        let with_room = (0..self.ids.len()).filter(|&to| self.loads[to] + share <= most);
+        let moves = with_room.flat_map(|to| (0..holders.len()).map(move |place| (place, to)));
+        let rank = |&(place, to): &(usize, usize)| (self.loads[to], Reverse((self.loads[holders[place]], place)));
+        moves.filter(|&(place, to)| self.may_take(holders, place, to)).min_by_key(rank)
+    }
+
     /// It prefers two replicas that are on the same stride, as `fill` has dealt them.
-    fn best_trade(&self, shard: usize, is_among: &[bool]) -> Option<(usize, usize, usize)> {
+    fn best_trade(&self, shard: usize) -> Option<(usize, usize, usize)> {
         let own = &self.shards[shard];
-        let may_take = |holders: &[usize], place: usize, node: usize| {
-            let changed = (0..holders.len()).map(|at| if at == place { node } else { holders[at] });
-            !self.is_full[node]
-                && !holders.contains(&node)
-                && self.domains_of(changed.clone()) >= self.domains_of(holders.iter().copied())
-                && changed.clone().any(|node| !is_among[node])
-        };
         let equals = self.shards.iter().enumerate().filter(|(_, other)| other.share.abs_diff(own.share) <= 1);
         let theirs = equals.flat_map(|(at, other)| (0..other.holders.len()).map(move |place| (at, place)));
         let trades = theirs.flat_map(|(other, at)| (0..own.holders.len()).map(move |place| (place, other, at)));
         let nodes = |&(place, other, at): &(usize, usize, usize)| (own.holders[place], self.shards[other].holders[at]);
         let is_legal = |trade @ &(place, other, at): &(usize, usize, usize)| {
             let (from, to) = nodes(trade);
-            may_take(&own.holders, place, to) && may_take(&self.shards[other].holders, at, from)
+            self.may_take(&own.holders, place, to) && self.may_take(&self.shards[other].holders, at, from)
         };
         let stride_of = |shard: usize, place: usize| (shard % self.ids.len() + place) % REPLICAS;
         let rank = |&(place, other, at): &(usize, usize, usize)| {

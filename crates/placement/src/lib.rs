@@ -19,8 +19,8 @@ pub const REPLICAS: usize = 3;
 /// Fewer would leave a failed node's reads to too few others. More would cut loads into smaller files.
 pub const SHARDS_PER_NODE: usize = 4;
 
-/// From so many nodes on, each row has a copy on a node without a vote. Fewer such nodes would hold more than their share.
-pub const LEAST_NODES_TO_OUTLIVE_VOTERS: usize = 2 * MAX_VOTERS;
+/// From so many nodes on, each row has a copy on a node without a vote. A single such node would hold twice its share.
+pub const LEAST_NODES_TO_OUTLIVE_VOTERS: usize = MAX_VOTERS + 2;
 
 /// A segment is cut into all its pieces at once, and they share one buffer. Further growth splits the pieces again.
 const MOST_PIECES: usize = 32;
@@ -43,6 +43,11 @@ pub struct Move {
 /// The map for a cluster with no data: equal shards, numbered from `first_id`, and as many first replicas on every
 /// node.
 pub fn lay_out(nodes: &[EligibleNode], first_id: ShardId, generation: u64) -> ShardMap {
+    lay_out_around(nodes, &[], first_id, generation)
+}
+
+/// As `lay_out`, with a replica of each shard beyond the `voters`, as `rebalance_around` would leave it.
+pub fn lay_out_around(nodes: &[EligibleNode], voters: &[NodeId], first_id: ShardId, generation: u64) -> ShardMap {
     let count = nodes.len() * SHARDS_PER_NODE;
     let mut layout = Layout::new(nodes, &[]);
     for position in 0..count {
@@ -50,6 +55,9 @@ pub fn lay_out(nodes: &[EligibleNode], first_id: ShardId, generation: u64) -> Sh
     }
     layout.fill();
     layout.balance_replicas();
+    layout.balance_first_replicas();
+    layout.set_voters(voters);
+    layout.keep_one_beyond_voters();
     layout.balance_first_replicas();
     let shard = |(position, holders): (usize, Vec<NodeId>)| Shard {
         id: ShardId(first_id.0 + position as u32),
@@ -110,12 +118,11 @@ pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId],
         let kept = shard.replicas.iter().filter_map(|replica| nodes.iter().position(|node| node.id == replica.node));
         layout.push(share, kept.collect());
     }
+    layout.set_voters(voters);
     layout.trim();
     layout.fill();
     layout.balance_replicas();
-    if nodes.len() >= LEAST_NODES_TO_OUTLIVE_VOTERS {
-        layout.keep_one_beyond(voters);
-    }
+    layout.keep_one_beyond_voters();
     layout.balance_first_replicas();
     let unchanged = |shard: &Shard, to: &[NodeId]| shard.replicas.iter().map(|replica| &replica.node).eq(to);
     let moves = map.shards.iter().zip(layout.holders()).filter(|(shard, to)| !unchanged(shard, to));

@@ -201,3 +201,36 @@ fn no_shard_stays_on_voters_alone_and_few_replicas_move_for_that() {
         println!("{count} nodes in {domains} domains: {exposed} shards");
     }
 }
+
+#[test]
+fn from_seven_nodes_on_no_shard_is_on_voters_alone_in_a_first_map_or_a_grown_one() {
+    for (count, domains) in (7..=17).flat_map(|count| [1, 2, 3, 4, 8].map(|domains| (count, domains))) {
+        let nodes = nodes((0..count).map(|node| node % domains));
+        let voters = Vec::from_iter(choose_voters(&nodes, &BTreeSet::new()));
+        let mut grown = lay_out(&nodes[..5], ShardId(0), 1);
+        split(&mut grown, count);
+        let moves = rebalance_around(&grown, &nodes, &[], &voters);
+        carry_out(&mut grown, &moves);
+        for map in [lay_out_around(&nodes, &voters, ShardId(0), 1), grown] {
+            assert_safe(&map, &nodes);
+            let exposed = map.shards.iter().filter(|it| it.replicas.iter().all(|it| voters.contains(&it.node)));
+            assert_eq!(exposed.count(), 0, "{count} nodes in {domains} domains");
+            assert_eq!(rebalance_around(&map, &nodes, &[], &voters), [], "{count} nodes in {domains} domains");
+            let most = extremes(&map, &nodes, REPLICAS).1;
+            assert!(domains > 1 || most * count * 5 <= map.shards.len() * REPLICAS * 6);
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn keeping_replicas_off_any_voters_ends_safe_and_at_rest(
+        domains in prop::collection::vec(0..5usize, 6..20),
+        voters in prop::collection::btree_set(1..20u32, 5),
+    ) {
+        let (nodes, voters) = (nodes(domains), Vec::from_iter(voters.into_iter().map(NodeId)));
+        let map = lay_out_around(&nodes, &voters, ShardId(0), 1);
+        assert_safe(&map, &nodes);
+        prop_assert_eq!(rebalance_around(&map, &nodes, &[], &voters), []);
+    }
+}

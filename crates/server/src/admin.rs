@@ -6,6 +6,7 @@ use std::{
 };
 
 use catalog::{Limits, Replayed, User};
+use futures::future::join_all;
 use model::{Result, Right};
 use transport::{Secret, Transport};
 
@@ -33,6 +34,14 @@ impl Recovery {
     pub async fn prepare(data_dir: &Path, will_be_carried_out: bool) -> Result<Self> {
         let lock = (will_be_carried_out && data_dir.exists()).then(|| crate::node::lock(data_dir)).transpose()?;
         Ok(Self { copy: Replayed::open(&data_dir.join("catalog"), Limits::REAL).await?, lock })
+    }
+
+    /// For each member of the copy that answers, where it knows today's voters to be.
+    pub async fn ask_for_voters(&self, secret: Option<Arc<Secret>>) -> Result<Vec<Vec<SocketAddr>>> {
+        let transport = Transport::bind((Ipv4Addr::LOCALHOST, 0).into(), secret)?;
+        let members = self.copy.snapshot.members().iter();
+        let answers = members.map(|member| catalog::voters_known_at(&transport, self.copy.badge(), member.address));
+        Ok(join_all(answers).await.into_iter().flatten().collect())
     }
 
     pub async fn carry_out(self) -> Result<()> {

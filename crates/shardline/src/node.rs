@@ -22,6 +22,7 @@ use crate::{
     allocator,
     logging::{Flush, Logging},
     machine,
+    recover::SecretNote,
     runtimes::Runtimes,
     security::Security,
     size::Size,
@@ -127,6 +128,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         tracing::warn!("this node's memory allows only {threads} threads, so it runs no more");
     }
     let runtimes = Runtimes::start(threads, memory_bytes)?;
+    let note = SecretNote::new(&arguments.data, arguments.security.secret_file.as_deref())?;
     let config = Config {
         name: arguments.name.unwrap_or_else(|| arguments.listen.to_string()),
         data_dir: arguments.data,
@@ -153,11 +155,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let slow_after = Duration::from_millis(arguments.slow_after);
     let client_threads = runtimes.for_clients();
-    runtimes.run(serve_until_stopped(config, client_threads, slow_after, arguments.upkeep.grace(), &flush))
+    runtimes.run(serve_until_stopped(config, note, client_threads, slow_after, arguments.upkeep.grace(), &flush))
 }
 
 async fn serve_until_stopped(
     config: Config,
+    note: SecretNote,
     client_threads: ClientThreads,
     slow_after: Duration,
     grace: Duration,
@@ -169,6 +172,7 @@ async fn serve_until_stopped(
             node = Server::start(config, client_threads) => node?,
             _ = terminate.recv() => return Ok(()),
         };
+        memory::spawn_blocking(memory::TheNode, move || note.save());
         node.log_statements_slower_than(slow_after);
         let stop = async {
             terminate.recv().await;

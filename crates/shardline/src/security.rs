@@ -31,7 +31,7 @@ pub struct Security {
     // without it, and open ones cost nothing more (journal 220, 221).
     /// The cluster's secret, as `shardline secret` makes it. With it, nodes prove themselves and clients need passwords
     #[arg(long, value_name = "FILE")]
-    secret_file: Option<PathBuf>,
+    pub secret_file: Option<PathBuf>,
     #[command(flatten)]
     encryption: Encryption,
     // Spares a cluster on several machines its secret. That gains next to nothing: 2.6% of the bytes of a first pass on
@@ -208,7 +208,7 @@ pub fn write_private(path: &Path, line: &str) -> Result<()> {
     Ok(file.sync_all()?)
 }
 
-fn read_secret(file: &Path, encrypt: bool) -> Result<Arc<Secret>> {
+pub fn read_secret(file: &Path, encrypt: bool) -> Result<Arc<Secret>> {
     let (name, secret) = (file.display(), fs::read(file));
     let secret = secret.with_context(|| format!("cannot read the secret in {name}"))?;
     ensure!(fs::metadata(file)?.permissions().mode() & 0o007 == 0, "everybody may read {name}: run chmod 600 on it");

@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Policy, Shards, gate, release::Release, stand_in, throttle::Pace, transfer::Request};
 
-/// The rest between rounds while there is work. Otherwise a round follows a change of members or a long rest.
+/// The rest between rounds while there is work. Otherwise a round follows a change of members or votes, the first write, or a long rest.
 const BUSY_REST: Duration = Duration::from_millis(200);
 
 /// A round costs a pin, which is about a third of a second's idle traffic.
@@ -77,9 +77,12 @@ impl Shards {
                 sleep(BUSY_REST).await;
                 if !is_busy {
                     let mut changes = catalog.changes();
-                    let members_change = async {
-                        while catalog.latest().members() == before.members() && changes.changed().await.is_ok() {}
+                    let is_as_before = |now: &Snapshot| {
+                        (now.members(), now.voters(), now.has_stored_map())
+                            == (before.members(), before.voters(), before.has_stored_map())
                     };
+                    let members_change =
+                        async { while is_as_before(&catalog.latest()) && changes.changed().await.is_ok() {} };
                     let _ = timeout(IDLE_REST.min(policy.lost_after), members_change).await;
                 }
             }

@@ -92,6 +92,24 @@ fn a_first_node_that_is_wrongly_started_alone_stops_when_it_hears_the_others() {
     });
 }
 
+/// To the node, either is the start of a cluster of one in every respect.
+#[test]
+fn a_first_node_that_is_wrongly_told_to_start_by_itself_waits_for_its_silent_peers() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = rolled_back(seed, root, 1, 3);
+        cluster.may_be_refused = true;
+        [2, 3].into_iter().for_each(|machine| cluster.kill(machine));
+        if seed % 2 == 0 {
+            cluster.start_as(1, Start::Alone);
+        } else {
+            cluster.wipe(1);
+            cluster.start_as(1, Start::InitUnlessKnown(Vec::new()));
+        }
+        let serves = cluster.run_until(SETTLE, |cluster| cluster.is_up(1));
+        crate::known_bug::shows("a first node with the wrong option serves no old or empty disk", !serves);
+    });
+}
+
 /// They have the higher term, and the others' clients ask them first or in turn. In some seeds they are starting when the
 /// network heals, and in some all nodes are.
 #[test]

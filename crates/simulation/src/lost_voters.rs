@@ -165,3 +165,120 @@ fn rows_that_are_written_while_a_replica_is_down_outlive_the_voters() {
         }
     });
 }
+
+/// Cuts the voters' power at once, and goes on from the copy of a standby.
+fn lose_voters(cluster: &mut Cluster, voters: &[usize], standby: usize) {
+    let others = cluster.machines_but(voters);
+    let beside = *others.iter().find(|&&it| it != standby && cluster.is_up(it)).unwrap();
+    voters.iter().chain([&standby]).for_each(|&machine| cluster.cut_power(machine));
+    cluster.recover(standby, beside).unwrap();
+    cluster.start(standby);
+    let has_followed = |cluster: &Cluster, it: usize| it == standby || !cluster.exits(it).is_empty();
+    assert!(cluster.run_until(PATIENCE, |all| others.iter().all(|&it| has_followed(all, it) && all.is_up(it))));
+}
+
+/// One standby is down meanwhile, so the other must have all.
+#[test]
+fn a_recovery_undoes_no_change_of_rights_and_repeats_no_value_of_a_sequence() {
+    const DRAW: &str = "SELECT nextval('numbers')";
+    const MANY: &str = "SELECT nextval('numbers') FROM generate_series(1, 5000)";
+    const MAY_READ: &str = "SELECT has_table_privilege('ann', 'last', 'SELECT')";
+    const SCENES: [&[&str]; 6] = [
+        &[MANY, "REVOKE SELECT ON last FROM readers"],
+        &[MANY, "REVOKE readers FROM ann"],
+        &[DRAW, DRAW, DRAW],
+        &[MANY, MANY],
+        &[MANY, DRAW, DRAW],
+        &[MANY, "SELECT setval('numbers', 40)", DRAW, DRAW, DRAW],
+    ];
+    Runner::new(0..6).expect_no_failure(|seed, root| {
+        let (mut cluster, voters, standbys) = settled_cluster(seed, root, 64 << 10);
+        let setup = "CREATE USER ann; CREATE ROLE readers; GRANT readers TO ann; GRANT SELECT ON last TO readers; \
+            CREATE SEQUENCE numbers";
+        cluster.execute(1, setup).unwrap();
+        cluster.kill(standbys[1]);
+        cluster.run_for(MOST_LAG);
+        let mut last = Vec::new();
+        for statement in SCENES[seed as usize % SCENES.len()] {
+            last = cluster.execute(voters[1], statement).unwrap().pop().unwrap_or(last);
+        }
+        cluster.start(standbys[1]);
+        lose_voters(&mut cluster, &voters, standbys[0]);
+        let next = cluster.execute(standbys[0], DRAW).unwrap().remove(0);
+        let (&[Value::Int(last)], &[Value::Int(next)]) = (&last[..], &next[..]) else { panic!() };
+        assert!(last < next && next <= last + last / 32 + 1, "{next} follows {last}");
+        let is_revoked = SCENES[seed as usize % SCENES.len()][1].starts_with("REVOKE");
+        assert_eq!(cluster.execute(standbys[0], MAY_READ).unwrap(), [[Value::Boolean(!is_revoked)]]);
+    });
+}
+
+#[test]
+fn standbys_that_are_down_hold_up_one_change_at_most() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let (mut cluster, voters, standbys) = settled_cluster(seed, root, 64 << 10);
+        standbys.iter().for_each(|&standby| cluster.cut_power(standby));
+        let began = cluster.now();
+        (0..10).for_each(|n| drop(cluster.execute(voters[1], &format!("CREATE USER u{n}")).unwrap()));
+        assert!(cluster.now() - began < timeouts::PROMISED_DELAY);
+
+        cluster.start(standbys[0]);
+        standbys[1..].iter().for_each(|&standby| cluster.start(standby));
+        cluster.await_all_up();
+        cluster.run_for(MOST_LAG);
+        cluster.kill(standbys[1]);
+        ["DROP USER u0", "DROP USER u1"].into_iter().for_each(|it| drop(cluster.execute(voters[1], it).unwrap()));
+        cluster.start(standbys[1]);
+        lose_voters(&mut cluster, &voters, standbys[0]);
+        assert!(cluster.execute(standbys[0], "DROP USER u1").is_err());
+    });
+}
+
+/// Whether a cluster of this size keeps a table if it loses its voters right after that, its first write.
+fn keeps_its_first_write(seed: u64, root: &Path, nodes: usize) -> bool {
+    let mut cluster = Cluster::found_with(seed, root, nodes, 0, [3, usize::MAX][seed as usize % 2]);
+    cluster.run_for(Duration::from_secs(15));
+    let (voters, standby) = (cluster.machines_with_ids(&cluster.voters_known_to(1)), cluster.standbys_known_to(1)[0]);
+    cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 5000) n").unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    if nodes == voters.len() + 1 {
+        let alone =
+            "SELECT FROM shardline.shards JOIN shardline.nodes USING (node) GROUP BY shard HAVING bool_and(is_voter)";
+        return cluster.execute(1, &format!("SELECT count(*) FROM ({alone}) alone")).unwrap() == [[Value::Int(0)]];
+    }
+    lose_voters(&mut cluster, &voters, standby);
+    cluster.execute(standby, "SELECT sum(n)::bigint FROM t").is_ok_and(|sum| sum == [[Value::Int(12_502_500)]])
+}
+
+#[test]
+fn from_seven_nodes_on_even_the_first_write_outlives_the_voters() {
+    Runner::new(0..8)
+        .expect_no_failure(|seed, root| assert!(keeps_its_first_write(seed, root, 7 + seed as usize / 2 % 4)));
+}
+
+#[test]
+fn six_nodes_keep_shards_on_voters_alone() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        crate::known_bug::shows("six nodes lose no shard with their voters", keeps_its_first_write(seed, root, 6));
+    });
+}
+
+#[test]
+fn a_copy_from_long_before_the_loss_has_all_its_files() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let (mut cluster, voters, standbys) = settled_cluster(seed, root, 0);
+        cluster.execute(1, "INSERT INTO a SELECT k, k FROM generate_series(1, 4000) k").unwrap();
+        cluster.run_for(MOST_LAG);
+        standbys.iter().for_each(|&standby| cluster.kill(standby));
+        cluster.execute(voters[0], "DROP TABLE a PURGE").unwrap();
+        cluster.run_for(4 * LEASE);
+        voters.iter().for_each(|&voter| cluster.cut_power(voter));
+        let beside = cluster.machines_but(&[&voters[..], &standbys].concat())[0];
+        cluster.recover(standbys[0], beside).unwrap();
+        standbys.iter().for_each(|&standby| cluster.start(standby));
+        assert!(cluster.run_until(PATIENCE, |cluster| cluster.is_up(standbys[0])));
+        cluster.run_for(LEASE);
+        let sum = cluster.execute(standbys[0], "SELECT sum(k)::bigint FROM a");
+        assert!(sum.iter().all(|sum| *sum == [[Value::Int(8_002_000)]]), "{sum:?}");
+        crate::known_bug::shows("a standby's old copy has all its files", sum.is_ok());
+    });
+}

@@ -386,8 +386,8 @@ impl Snapshot {
     }
 
     pub fn shard_map(&self) -> &Arc<ShardMap> {
-        let Cluster { members, layout, map, version, .. } = &*self.cluster;
-        map.get_or_init(|| Arc::new(layout.shard_map(members, *version)))
+        let Cluster { members, voters, layout, map, version, .. } = &*self.cluster;
+        map.get_or_init(|| Arc::new(layout.shard_map(members, voters, *version)))
     }
 
     /// Until the first write, the map only follows from the members.

@@ -36,6 +36,12 @@ pub fn former_shards(rows: &impl ReadRows, node: NodeId) -> io::Result<Vec<Shard
     rows.scan::<(ShardId, Version)>(prefix.clone(), &prefix)?.map(|row| Ok(row?.1.0)).collect()
 }
 
+/// The first version from which on no ended record gives the node a replica.
+pub fn had_replicas_until(rows: &impl ReadRows, node: NodeId) -> io::Result<Version> {
+    let prefix = Space::FormerReplica.key([node.0.into()]);
+    rows.scan::<(ShardId, Version)>(prefix.clone(), &prefix)?.try_fold(Version(0), |last, row| Ok(last.max(row?.1.1)))
+}
+
 /// Those that the version sees.
 pub fn seen_at(rows: &impl ReadRows, version: Version) -> io::Result<BTreeMap<Key, Entry>> {
     let mut seen = BTreeMap::new();

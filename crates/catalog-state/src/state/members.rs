@@ -1,6 +1,6 @@
 use std::{cmp::Ordering, io};
 
-use model::{ClusterVersion, Error, Incarnation, NodeId, Result, ShardId, SqlState, hash::remix};
+use model::{ClusterVersion, Error, Incarnation, NodeId, Result, ShardId, SqlState, Version, hash::remix};
 
 use super::{
     Fault, State,
@@ -138,8 +138,8 @@ impl State {
         }
     }
 
-    /// A drain ends only when the GC watermark has passed the node's last replica, so that stopping it fails no query.
-    pub(super) fn end_drains(&mut self, rows: &mut Rows) -> io::Result<()> {
+    /// A drain ends only when no snapshot from `oldest` on has a replica on the node, so that stopping it fails no query.
+    pub(super) fn end_drains(&mut self, rows: &mut Rows, oldest: Version) -> io::Result<()> {
         let (base, mut draft) = (&self.records, Draft::default());
         let is_idle = |member: &&Member| {
             member.state == MemberState::Draining
@@ -147,7 +147,7 @@ impl State {
                 && base.replicas_on(member.id).next().is_none()
         };
         for member in draft.members(base).filter(is_idle).cloned().collect::<Vec<_>>() {
-            if super::ended::former_shards(rows, member.id)?.is_empty() {
+            if super::ended::had_replicas_until(rows, member.id)? <= oldest {
                 draft.put(Key::Member(member.id), Record::Member(Member { state: MemberState::Drained, ..member }));
             }
         }
@@ -190,7 +190,8 @@ impl State {
             return Ok(());
         }
         let layout = draft.layout(&self.records).copied().unwrap_or_default();
-        let map = layout.shard_map(draft.members(&self.records), self.cluster_version());
+        let voters = draft.voters(&self.records).cloned().unwrap_or_default();
+        let map = layout.shard_map(draft.members(&self.records), &voters, self.cluster_version());
         let lasts = map.shards.iter().skip(1).map(|next| next.start - 1).chain([u64::MAX]);
         for (shard, last) in map.shards.iter().zip(lasts) {
             self.ledger.next_shard = ShardId(shard.id.0 + 1);

@@ -161,6 +161,8 @@ pub enum Command {
     },
     /// Gives up the files of rows that none of these versions sees.
     KeepReadable(readable::Readable),
+    /// Only bookmarks and derived tables keep versions before this one, and no drain waits for those.
+    EndDrains(Version),
 }
 
 /// All of one commit's changes.
@@ -249,6 +251,7 @@ impl State {
             Command::Abort(intents) => self.abort(rows, intents)?,
             Command::Move(steps) => self.take_steps(rows, steps)?,
             Command::KeepReadable(versions) => readable::narrow(rows, &versions)?,
+            Command::EndDrains(oldest) => self.end_drains(rows, oldest)?,
             Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
         }
         Ok(self.records.version.0)
@@ -317,7 +320,7 @@ impl State {
         let gc_watermark = self.records.gc_watermark;
         log::forget_below(rows, gc_watermark)?;
         self.counting_inlined(rows, |rows| inlined::forget_below(rows, gc_watermark))?;
-        self.end_drains(rows)
+        self.end_drains(rows, gc_watermark)
     }
 
     /// All inlined rows together count as one listing, so that a cluster which has only those is not taken for empty.

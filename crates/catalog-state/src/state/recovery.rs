@@ -1,16 +1,17 @@
 //! What is done to an old copy of the state before a cluster goes on from it.
 //!
 //! The lost commits have left their versions, intents and ids in the names of files, and in other nodes' directories.
-//! So none of those is given again.
+//! So none of those is given again. Nor is a value of a sequence that a client may have.
 
 use std::io;
 
-use model::{NodeId, Version};
+use model::{Counter, NodeId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Command, Intents, State,
     draft::Draft,
+    objects::{Kind, NEWEST, Object, Overlay},
     rows::{Rows, Space},
 };
 use crate::{
@@ -23,6 +24,15 @@ const SKIPPED_VERSIONS: u64 = 1 << 32;
 const SKIPPED_INTENTS: u64 = 1 << 32;
 const SKIPPED_TABLES: u32 = 1 << 20;
 const SKIPPED_NODES: u32 = 1 << 12;
+
+/// A recovery skips one value of a sequence for each so many that it has given, and at most so many.
+const SKIPPED_VALUES_ONE_IN: i64 = 32;
+const MOST_SKIPPED_VALUES: i64 = 4096;
+
+/// How many values a sequence may give beyond the count that a standby has. A short sequence is never used up by that.
+pub fn skipped_values(drawn: u64) -> u64 {
+    (drawn as i64 / SKIPPED_VALUES_ONE_IN).clamp(0, MOST_SKIPPED_VALUES) as u64
+}
 
 /// The cluster's last recovery.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,6 +61,13 @@ impl State {
         self.ledger.last_node += SKIPPED_NODES;
 
         let mut draft = Draft::default();
+        for found in Overlay::default().over(rows, NEWEST).all(Kind::Counter) {
+            let (key, mut object) = found?;
+            if let Object::Count(drawn) | Object::Counter(Counter { drawn, .. }) = &mut object {
+                *drawn = drawn.wrapping_add(skipped_values(*drawn));
+            }
+            draft.objects.put(key, object);
+        }
         let mut lineage = draft.lineage(&self.records).cloned().unwrap_or_default();
         lineage.add_recovery(draw);
         draft.put(Key::Lineage, Record::Lineage(lineage));
