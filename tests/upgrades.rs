@@ -168,6 +168,16 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
         "SELECT sum(1) OVER (ROWS 1 PRECEDING EXCLUDE TIES)",
         "SELECT TRY_CAST('1' AS int)",
         "SELECT hashtext('')",
+        "SELECT width_bucket(n, ARRAY[1, 2]) FROM generate_series(1, 2) n",
+        "SELECT n FROM generate_series(1, 2) n QUALIFY row_number() OVER () = 1",
+        "SELECT n, count(*) FROM generate_series(1, 2) n GROUP BY ALL",
+        "SELECT * EXCLUDE (a) FROM (SELECT 1 AS a, 2 AS b) t",
+        "SELECT 1 AS a, a + 1",
+        "SELECT * FROM (SELECT 1 AS a, 2 AS b) t PIVOT (sum(b) FOR a IN (1 AS one)) p",
+        "SELECT * FROM (SELECT 1 AS a) l ASOF JOIN (SELECT 1 AS b) r ON a >= b",
+        "SELECT num_nonnulls(1, 2)",
+        "SELECT 'ab' ~ 'a(?=b)'",
+        "ALTER ROLE CURRENT_USER SET default_transaction_isolation = 'serializable'",
         "SELECT (date '2024-01-01', date '2024-01-02') OVERLAPS (date '2024-01-01', date '2024-01-02')",
         "SELECT date 'infinity'",
         "SELECT word::timestamp FROM unnest(ARRAY['epoch', '-infinity']) word",
@@ -175,6 +185,9 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
     for query in newer {
         assert_eq!(client.state(query).await, "55000", "{query}");
     }
+    let of_arrays = "SELECT array_upper(a, 1), 0 || a, (SELECT sum(i) FROM generate_subscripts(a, 1) i), 'a(=' ~ 'a\\(?=' \
+        FROM (SELECT ARRAY[n, 5, 6] AS a FROM generate_series(4, 4) n) t";
+    assert_eq!(client.row(of_arrays).await, "3|{0,4,5,6}|6|t");
     restart(3).await;
     assert_eq!(client.rows(versions).await, ["f", "t"].map(|is_late| format!("{is_late}|{newest}|{newest}")));
     for query in newer {
@@ -319,4 +332,28 @@ async fn an_upgrade_survives_a_kill_or_a_loss_of_power_at_every_step() {
         assert!(identity.starts_with(CATALOG.header().as_bytes()));
     };
     stream::iter(distinct.into_values()).for_each_concurrent(AT_ONCE, recover).await;
+}
+
+#[tokio::test]
+async fn the_definition_of_a_view_keeps_the_columns_that_its_system_view_had() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    let first = "SOURCES (shardline.bookmarks (name) AS shardline.bookmarks)";
+    client.run(&format!("CREATE BOOKMARK b; CREATE VIEW marks {first} AS SELECT * FROM shardline.bookmarks")).await;
+    let definition = client.row("SELECT statement FROM shardline.definitions WHERE name = 'marks'").await;
+    client.run("DROP VIEW marks").await;
+    client.run(&definition).await;
+    assert_eq!(client.row("TABLE marks").await, "b");
+}
+
+#[tokio::test]
+async fn a_column_called_system_time_takes_no_alias_away() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE readings (system_time int, n int); INSERT INTO readings VALUES (1, 10), (2, 15)").await;
+    for alias in ["before", "changes", "at"] {
+        let join = format!("readings {alias} JOIN readings later ON later.system_time = {alias}.system_time + 1");
+        client.run(&format!("CREATE OR REPLACE VIEW steps AS SELECT later.n - {alias}.n AS step FROM {join}")).await;
+        assert_eq!(client.row("TABLE steps").await, "5");
+    }
 }

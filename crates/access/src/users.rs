@@ -168,6 +168,12 @@ impl Edit<'_> {
         if old.id != self.actor.role.id {
             self.check_may_manage(&old)?;
         }
+        // An older build would run the role at a weaker level without a word.
+        if let (Some("default_transaction_isolation"), Some(level)) = (setting.as_deref(), &value)
+            && level.eq_ignore_ascii_case("serializable")
+        {
+            self.snapshot.cluster_version().require(model::ClusterVersion::V9, "SERIALIZABLE")?;
+        }
         let mut new = Role::clone(&old);
         new.attributes
             .retain(|it| !matches!(it, Attribute::Setting(own, _) if setting.as_ref().is_none_or(|it| it == own)));

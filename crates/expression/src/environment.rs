@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex, atomic::AtomicBool};
 
-use model::{SequenceId, Table, enums::EnumId};
+use model::{ClusterVersion, SequenceId, Table, enums::EnumId};
 
 use crate::TimeZone;
 
@@ -33,6 +33,8 @@ pub struct Environment {
     pub decimals: bool,
     pub last_values: LastValues,
     pub enums: KnownEnums,
+    /// What all nodes can compute. The binder sets it.
+    pub cluster_version: ClusterVersion,
 }
 
 /// The definitions of the enum types that a statement has come across, which its binder adds.
@@ -130,6 +132,7 @@ impl Default for Environment {
             decimals: false,
             last_values: LastValues::default(),
             enums: KnownEnums::default(),
+            cluster_version: ClusterVersion::NEWEST,
         }
     }
 }

@@ -42,8 +42,8 @@ mod zone;
 
 pub use access_paths::{AccessPath, Link, access_paths};
 pub use builtins::{
-    Constraint, checked, function_signatures, is_since_version_9, key_bucket, key_range, plain_functions, quote_ident,
-    random, signatures,
+    Constraint, call_since, checked, function_signatures, function_since, key_bucket, key_range, plain_functions,
+    quote_ident, random, signatures, spelling_since,
 };
 pub use comoments::CoMoments;
 pub use decimal::Decimal;

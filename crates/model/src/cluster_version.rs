@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Distribution, Table, TableColumn, Type, View};
+use crate::{Distribution, Error, Result, SqlState, Table, TableColumn, Type, View};
 
 /// The newest set of formats and meanings that every member's build has. The catalog keeps it, and it never falls.
 ///
@@ -33,6 +33,15 @@ impl ClusterVersion {
     /// The first version that has all of these.
     pub fn of_all(versions: impl IntoIterator<Item = Self>) -> Self {
         versions.into_iter().max().unwrap_or_default()
+    }
+
+    /// Refuses a statement's `feature` in a cluster of this version, if that is before `needed`.
+    pub fn require(self, needed: Self, feature: &str) -> Result<()> {
+        if self >= needed {
+            return Ok(());
+        }
+        let message = format!("{feature} needs cluster version {needed}");
+        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Upgrade all nodes first."))
     }
 }
 

@@ -186,6 +186,7 @@ impl Session {
             decimals: self.settings.decimals,
             last_values: self.last_values.clone(),
             enums: Default::default(),
+            cluster_version: model::ClusterVersion::NEWEST,
             time_zone: self.settings.time_zone,
             zone_was_used: Arc::default(),
             user: self.login.name().into(),

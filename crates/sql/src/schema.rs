@@ -5,7 +5,8 @@ use std::{
 
 use expression::Environment;
 use model::{
-    CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View, ViewSource,
+    ClusterVersion, CounterId, Error, FullName, PUBLIC, Result, Table, TableColumn, TableId, Value, Version, View,
+    ViewSource,
     acl::Acl,
     dependencies::{Mention, Reference},
     files::{FileRequest, FoundFiles},
@@ -97,9 +98,9 @@ pub trait Schema {
         false
     }
 
-    /// False while a node's build lacks the functions and aggregates that came with `ClusterVersion::V9`.
-    fn has_functions_of_version_9(&self) -> bool {
-        true
+    /// What every node's build can read and compute.
+    fn cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
     }
 
     /// False while a node's build could not store `Returns::RowsOfSource`.

@@ -313,6 +313,8 @@ pub fn view_definition(view: &View, schema: &dyn Schema) -> String {
         Some(table) => Some((table.full_name(), table.visible().map(|(_, own)| own.name.clone()).collect())),
         None => match schema.view_read_by(source) {
             Some(view) => Some((view.name.clone(), view.columns.iter().map(|column| column.name.clone()).collect())),
+            // A system view may have more columns by now, or in the release that restores this. So they are always listed.
+            None if source.name.schema == "shardline" => Some((source.name.clone(), Vec::new())),
             None => source.table.is_none().then(|| (source.name.clone(), source.columns.clone())),
         },
     });

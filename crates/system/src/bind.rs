@@ -218,8 +218,8 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }
 
-    fn has_functions_of_version_9(&self) -> bool {
-        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V9
+    fn cluster_version(&self) -> model::ClusterVersion {
+        self.facts.view.snapshot.cluster_version()
     }
 
     fn follows_returned_rows(&self) -> bool {

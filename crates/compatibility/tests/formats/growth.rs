@@ -203,6 +203,26 @@ fn the_wire_has_only_grown_since_each_release_that_may_share_a_cluster_with_this
 }
 
 #[test]
+fn a_function_that_a_release_lacks_waits_for_a_later_cluster_version() {
+    for (folder, released) in releases() {
+        let Some(version) =
+            released.get("cluster").map(|&it| ClusterVersion(it)).filter(|&it| it >= ClusterVersion::V5)
+        else {
+            continue;
+        };
+        let wire = fs::read_to_string(folder.join("wire.txt")).unwrap();
+        for signature in expression::function_signatures() {
+            let is_gated = expression::function_since(model::FunctionId::of(&signature)) > version;
+            assert_eq!(
+                wire.contains(&format!("function {signature}:")),
+                !is_gated,
+                "builtins/since.rs is wrong about {signature} in cluster version {version}"
+            );
+        }
+    }
+}
+
+#[test]
 fn no_released_version_is_used_again_for_another_format() {
     let versions = |name| fs::read_to_string(root().join(format!("compatibility/{name}.versions"))).unwrap();
     for (folder, released) in releases() {

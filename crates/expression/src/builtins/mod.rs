@@ -32,6 +32,7 @@ mod read_time;
 mod regex;
 mod sets;
 mod similarity;
+mod since;
 mod summaries;
 mod text;
 mod time;
@@ -49,6 +50,7 @@ pub use self::{
     pattern::IN_C_LOCALE,
     polymorphic::{key_bucket, key_range, random},
     regex::Regexes,
+    since::{call_since, function_since, spelling_since},
 };
 use crate::run::Call;
 
@@ -94,10 +96,6 @@ const LISTS: [&[Builtin]; 23] = [
     try_cast::ALL,
 ];
 const FIRST_SPECIAL: usize = 16;
-
-/// The lists that SQL can call, and that builds below `ClusterVersion::V9` lack.
-const SINCE_VERSION_9: &[&[Builtin]] =
-    &[periods::ALL, number_picture::ALL, numerics::SCALES, picture::OF_INTERVALS, similarity::ALL];
 
 pub struct Builtin {
     /// Its name, and any other names, with spaces between them.
@@ -187,13 +185,6 @@ static UNKNOWN: Builtin = Builtin::new("unknown", &[], |_| {
 
 pub fn get(id: FunctionId) -> &'static Builtin {
     BY_ID.get(&id).copied().unwrap_or(&UNKNOWN)
-}
-
-/// Whether this call, leaving its arguments aside, is of a function that needs `ClusterVersion::V9`.
-pub fn is_since_version_9(call: &Expr) -> bool {
-    static IDS: LazyLock<Vec<FunctionId>> =
-        LazyLock::new(|| SINCE_VERSION_9.iter().copied().flatten().map(Builtin::id).collect());
-    matches!(call, Expr::Call { function: Function::Builtin(id), .. } if IDS.contains(id))
 }
 
 /// Of every function that a plan can name.

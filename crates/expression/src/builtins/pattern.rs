@@ -155,6 +155,13 @@ pub fn invalid_regex(why: &str) -> Error {
     Error::new(SqlState::INVALID_REGULAR_EXPRESSION, format!("invalid regular expression: {why}"))
 }
 
+pub fn has_lookaround(pattern: &str) -> bool {
+    let options = Options { any_case: false, by_line: false, only_ascii: false };
+    pattern.contains("(?")
+        && translate(pattern, options, crate::value_limit_bytes())
+            .is_ok_and(|translated| OPENINGS.iter().any(|(_, opening)| translated.contains(opening)))
+}
+
 /// From PostgreSQL's syntax to the regex crate's. Its classes are ASCII's, until `alphabet` extends them.
 /// The library would ignore case by other rules, under which `s` matches `ſ`, so both cases of each letter are written out.
 pub fn translate(pattern: &str, options: Options, most_bytes: usize) -> Result<String> {

@@ -1,6 +1,6 @@
 //! The functions and operators that take arrays of any type.
 
-use model::{Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
+use model::{ClusterVersion, Comparison, Error, Expr, Function, Result, SqlState, Type, Value};
 
 use super::{
     Coercion, coerce::operand_type, common_type, comparison_named, implicit, integer, is_text, require_order, retyped,
@@ -31,19 +31,29 @@ pub fn call(name: &str, args: &[Expr], environment: &Environment) -> Option<Resu
     use Type::{Boolean, Integer, Text, Unknown};
     let is_array = |arg: &Expr| arg.ty().is_array();
     let may_be_array = |arg: &Expr| is_array(arg) || arg.ty() == Unknown;
+    // Older builds lack the functions that came with arrays that start at zero.
+    let heeds_bounds = environment.cluster_version >= ClusterVersion::V6;
+    let prepend = if heeds_bounds { "array_prepend" } else { "array_cat" };
     // With the type of the result, unless that is the array's.
     let (builtin, parameters, result): (_, &[_], _) = match (name, args) {
         ("||" | "@>" | "<@" | "&&", _) if !args.iter().any(is_array) => return None,
-        ("||", [first, _]) if !may_be_array(first) => ("array_prepend", &[Element, Array], None),
+        ("||", [first, _]) if !may_be_array(first) => (prepend, &[Element, Array], None),
         ("||", [_, second]) if !may_be_array(second) => ("array_cat", &[Array, Element], None),
         ("||" | "array_cat", _) => ("array_cat", &[Array, Array], None),
         ("array_append", _) => ("array_cat", &[Array, Element], None),
-        ("array_prepend", _) => ("array_prepend", &[Element, Array], None),
+        ("array_prepend", _) => (prepend, &[Element, Array], None),
         ("@>" | "<@" | "&&", [left, right]) if operand_type(left.ty(), right.ty()).is_none() => return None,
         ("<@", [inner, outer]) => return call("@>", &[outer.clone(), inner.clone()], environment),
         ("@>" | "&&", _) => (name, &[Array, Array], Some(Boolean)),
         ("cardinality" | "array_ndims", _) => (name, &[Array], Some(Integer)),
         ("array_dims", _) => (name, &[Array], Some(Text)),
+        ("array_upper", _) if !heeds_bounds => {
+            let (lower, length) = (call("array_lower", args, environment)?, call("array_length", args, environment)?);
+            let end = || {
+                super::call("-", vec![super::call("+", vec![lower?, length?], environment)?, integer(1)], environment)
+            };
+            return Some(end());
+        }
         ("array_length" | "array_lower" | "array_upper", _) => (name, &[Array, Plain(Integer)], Some(Integer)),
         ("trim_array", _) => (name, &[Array, Plain(Integer)], None),
         ("array_position", [_, _]) => (name, &[Array, Element], Some(Integer)),

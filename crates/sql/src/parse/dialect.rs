@@ -28,7 +28,10 @@ type Parse<T> = Result<T, ParserError>;
 impl Postgres {
     pub fn for_tokens(tokens: &[TokenWithSpan]) -> Self {
         let has_natural_join = tokens.iter().any(|token| is_any(&token.token, &["natural"]));
-        let has_system_time = tokens.iter().any(|token| is_any(&token.token, &["system_time"]));
+        let words = tokens.iter().map(|it| &it.token).filter(|it| !matches!(it, Token::Whitespace(_)));
+        let has_system_time = itertools::Itertools::tuple_windows(words).any(|(first, second, third)| {
+            is_any(second, &["system_time"]) && is_any(first, &["for"]) && is_any(third, &["as"])
+        });
         Self { tries_left: Cell::new(tokens.len() * MAX_TRIES_PER_TOKEN), has_natural_join, has_system_time }
     }
 

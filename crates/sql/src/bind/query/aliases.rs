@@ -28,6 +28,7 @@ impl QueryBinder<'_> {
             [at] => at,
             _ => return fail(SqlState::AMBIGUOUS_COLUMN, format!("column reference \"{name}\" is ambiguous")),
         };
+        self.require_version_9("an alias of the same select list")?;
         let value = self.block().aliases[at].value.clone();
         refuse(&[(self.has_series(&value), "using the alias of a set-returning function")])?;
         if let Clause::Grouped(place) | Clause::Plain(place) = self.block().clause
@@ -86,6 +87,7 @@ impl QueryBinder<'_> {
 
     /// The condition of QUALIFY, which holds for the rows that are kept once the window functions are computed.
     pub fn qualify(&mut self, condition: &ast::Expr) -> Result<Expr> {
+        self.require_version_9("QUALIFY")?;
         let condition = self.condition(condition, "QUALIFY")?;
         refuse(&[(self.has_series(&condition), "a set-returning function in QUALIFY")])?;
         if self.block().windows.is_empty() {

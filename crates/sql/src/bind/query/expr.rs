@@ -185,12 +185,11 @@ impl QueryBinder<'_> {
     pub fn call(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         expression::marks::check_collations(&args)
             .or_else(|error| if self.is_in_stored_text() { Ok(()) } else { Err(error) })?;
+        self.schema.cluster_version().require(expression::spelling_since(name, &args), name)?;
         self.mark_constants(name, &mut args);
         let is_in_c = |column: &_| self.builder.in_c.contains(column);
         let call = expression::marks::collated_call(name, args, &is_in_c, &self.environment)?;
-        if expression::is_since_version_9(&call) {
-            self.require_version_9(name)?;
-        }
+        self.schema.cluster_version().require(expression::call_since(&call), name)?;
         Ok(self.parameters.learn(call))
     }
 

@@ -86,6 +86,7 @@ impl QueryBinder<'_> {
         }
         let common = self.using(&names, [&left.scope, &right.scope], &mut on)?;
         if is_asof {
+            self.require_version_9("ASOF JOIN")?;
             // The last column of a USING is the time.
             if let (Some((_, [ours, theirs])), Some(last)) = (common.last(), on.last_mut()) {
                 *last = self.call(">=", vec![ours.clone(), theirs.clone()])?;

@@ -159,7 +159,8 @@ pub struct Rows {
 
 impl<'a> QueryBinder<'a> {
     pub fn new(schema: &'a dyn Schema, environment: &Environment, parameters: Parameters<'a>) -> Self {
-        let environment = Environment { enums: Default::default(), ..environment.clone() };
+        let environment =
+            Environment { enums: Default::default(), cluster_version: schema.cluster_version(), ..environment.clone() };
         Self {
             schema,
             resolver: Resolver::new(schema, &environment),

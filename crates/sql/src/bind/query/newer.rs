@@ -1,20 +1,16 @@
 //! TRY_CAST and OVERLAPS, and the check that all nodes can compute such things.
 
 use expression::Coercion;
-use model::{ClusterVersion, Error, Expr, Result, SqlState, Type};
+use model::{ClusterVersion, Expr, Result, SqlState, Type};
 use sqlparser::ast;
 
 use super::{QueryBinder, comparison::row_items, expr::is_mismatch, fail, refuse};
 use crate::lower::tree;
 
 impl QueryBinder<'_> {
-    /// Fails while a member's build would not know `feature` in a plan.
+    /// Fails while a member's build would not know `feature`, in a plan or in the stored text of a definition.
     pub fn require_version_9(&self, feature: &str) -> Result<()> {
-        if self.schema.has_functions_of_version_9() {
-            return Ok(());
-        }
-        let message = format!("{feature} needs cluster version {}", ClusterVersion::V9);
-        Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint("Upgrade all nodes first."))
+        self.schema.cluster_version().require(ClusterVersion::V9, feature)
     }
 
     /// Only the conversion's errors become NULL, and not those of `value` itself.

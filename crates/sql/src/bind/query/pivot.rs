@@ -24,6 +24,7 @@ impl QueryBinder<'_> {
         else {
             return Err(Error::internal("the item is no PIVOT"));
         };
+        self.require_version_9("PIVOT")?;
         refuse(&[(default_on_null.is_some(), "DEFAULT ON NULL in a PIVOT")])?;
         let ast::PivotValueSource::List(values) = value_source else {
             return Err(Error::unsupported("a PIVOT whose values are not listed"));

@@ -51,6 +51,9 @@ impl QueryBinder<'_> {
     ) -> Result<Rows> {
         let written =
             if let ast::GroupByExpr::Expressions(keys, _) = &select.group_by { Some(&keys[..]) } else { None };
+        if written.is_none() {
+            self.require_version_9("GROUP BY ALL")?;
+        }
         self.block().origins = written.is_some_and(has_sets).then(Default::default);
         // The clauses are bound in PostgreSQL's order, because the first use of a parameter gives it its type.
         self.name_windows(&select.named_window)?;

@@ -28,6 +28,7 @@ impl QueryBinder<'_> {
         let has_other = opt_ilike.is_some() || opt_except.is_some() || opt_rename.is_some() || opt_alias.is_some();
         refuse(&[(has_other, "another dialect's clause after *")])?;
         if opt_exclude.is_some() || opt_replace.is_some() {
+            self.require_version_9("EXCLUDE or REPLACE after *")?;
             // The text names them, so a view depends on those that it leaves out too.
             fields.iter().for_each(|field| self.note_aliased(field.column));
             self.note_implied_columns();
