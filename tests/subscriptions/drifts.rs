@@ -59,6 +59,17 @@ async fn rows_that_change_unsent_stop_it_after_the_earlier_transactions_until_th
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
+async fn an_attached_partition_is_noticed_after_the_source_has_crashed() {
+    let pair = following().await;
+    pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+    pair.theirs.run(ATTACH).await;
+    pair.source.restart("immediate");
+    pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+    pair.stops_with("was attached").await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
 async fn such_a_stop_outlives_its_cause_and_only_skip_accepts_it() {
     let pair = following().await;
     pair.theirs.run(ATTACH).await;

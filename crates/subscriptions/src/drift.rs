@@ -50,7 +50,11 @@ pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, o
             may_be_rewritten |= old.file != file && (old.toast == 0 || old.toast != toast);
             is_rewritten |= old.file != file && old.toast != 0 && toast != 0 && old.toast != toast;
             kept_parts += 1;
-        } else if !was_empty && source.may_have_had_rows(oid, xid).await? {
+            continue;
+        }
+        let had_rows =
+            if was_empty { source.was_filled_first(oid, xid).await } else { source.may_have_had_rows(oid, xid).await };
+        if had_rows? {
             lasting(format!("a partition with rows was attached to the source's table \"{table}\""), Some(xid));
         }
     }

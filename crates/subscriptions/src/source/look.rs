@@ -29,7 +29,7 @@ pub struct Seen {
     /// The transaction that last changed its row of `pg_class`.
     pub xid: u32,
     pub columns: Vec<(SeenColumn, Filling)>,
-    /// With whether it was made as a partition, and so had no rows then.
+    /// With whether it seems to have been made as a partition, and so had no rows then.
     pub parts: Vec<(SeenPart, bool)>,
     /// The numbers of the columns of each unique index that holds at all times.
     pub keys: Vec<Vec<u16>>,
@@ -121,7 +121,7 @@ impl Connection {
 
     /// Whether the table has a row that this transaction has written.
     pub async fn has_rows_of(&mut self, oid: u32, xid: u32) -> Result<bool> {
-        self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')")).await
+        self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')"), true).await
     }
 
     /// Whether the table's rows may stem from those that it had when this transaction ended. They cannot if the first that was
@@ -133,21 +133,36 @@ impl Connection {
                  OR EXISTS ({sample}) AND NOT EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)')"
             )
         };
-        self.ask_of_rows(oid, question).await
+        self.ask_of_rows(oid, question, true).await
     }
 
-    /// `question` gets a query of its first rows, and its name. Without the right to read those, any row means yes.
-    async fn ask_of_rows(&mut self, oid: u32, question: impl Fn(&str, &str) -> String) -> Result<bool> {
+    /// For a table that seems to have been made as a partition, by this transaction. But recovery sets `cmin` to 0, after which
+    /// one that it has made, filled and attached looks the same.
+    pub async fn was_filled_first(&mut self, oid: u32, xid: u32) -> Result<bool> {
+        let attach = format!("(SELECT nullif(cmin::text::int8, 0) FROM pg_inherits WHERE inhrelid = {oid})");
+        let question = |sample: &str, _: &str| {
+            format!("EXISTS ({sample} WHERE xmin = '{xid}' AND (cmin::text::int8 > {attach}) IS NOT TRUE)")
+        };
+        self.ask_of_rows(oid, question, false).await
+    }
+
+    /// `question` gets a query of its first rows, and its name. Without the right to read those, the answer is `if_unknown`.
+    async fn ask_of_rows(
+        &mut self,
+        oid: u32,
+        question: impl Fn(&str, &str) -> String,
+        if_unknown: bool,
+    ) -> Result<bool> {
         let query = format!(
             "SELECT oid::regclass, has_table_privilege(oid, 'SELECT'), relkind = 'p' OR pg_relation_size(oid) > 0 \
              FROM pg_class WHERE oid = {oid}"
         );
-        let Some(row) = self.query(&query).await?.pop() else { return Ok(true) };
+        let Some(row) = self.query(&query).await?.pop() else { return Ok(if_unknown) };
         let [name, may_read, has_pages] = row.try_into().map_err(|_| malformed())?;
         if may_read != "t" {
-            return Ok(has_pages == "t");
+            return Ok(has_pages == "t" && if_unknown);
         }
-        let sample = format!("SELECT FROM (SELECT xmin FROM {name} LIMIT {SAMPLED_ROWS}) sample");
+        let sample = format!("SELECT FROM (SELECT xmin, cmin FROM {name} LIMIT {SAMPLED_ROWS}) sample");
         Ok(self.query(&format!("SELECT {}", question(&sample, &name))).await?.concat() == ["t"])
     }
 }
