@@ -219,6 +219,13 @@ def test_ingest_in_very_small_batches(cursor):
 
 
 @flight_only
+def test_a_created_column_of_json_is_json(cursor):
+    cursor.execute("""SELECT '{"a": 1}'::jsonb AS doc""")
+    cursor.adbc_ingest("t", cursor.fetch_arrow_table(), mode="create")
+    assert rows(cursor, "SELECT doc ->> 'a' FROM t") == [("1",)]
+
+
+@flight_only
 def test_ingest_takes_other_arrow_types(cursor):
     columns = [
         (pa.array([255], pa.uint8()), "255"),

@@ -492,3 +492,47 @@ def test_a_node_dies_under_a_read_and_under_a_write(cluster: Cluster, store: Sto
         assert run(cluster, append, 1) == 1000
         assert run(cluster, query, 1) == [(3000, 1000)]
     assert ids(StaticTable.from_metadata(path, catalog.properties)) == sorted([*range(1000)] * 3)
+
+
+def test_a_statement_lists_a_folder_once_and_needs_an_answer_for_each_file(cluster: Cluster, store: Store) -> None:
+    answers, listings = {}, []
+
+    def put(name: str, **columns: list[int]) -> None:
+        store.client.put_object(Bucket="lake", Key=f"days/{name}.parquet", Body=writers.parquet(pa.table(columns)))
+
+    def answer(request: Any, send: Callable[[], Any]) -> Any:
+        if parse_qs(request.path).get("prefix") == ["days/"]:
+            listings.append(request.path)
+            put(f"day=9/{len(listings)}", id=[9])
+        return answers["late"] if answers and "late.parquet" in request.path else send()
+
+    for day in range(1, 9):
+        put(f"day={day}/a", id=[day])
+    put("day=1/late", id=[100], day=[2])
+    source = "read_parquet('s3://lake/days')"
+    with gateway(store.variables, answer) as way:
+        keys = keys_of(way["AWS_ENDPOINT_URL"])
+        rows(cluster, f"DROP LOCATION IF EXISTS bucket; CREATE LOCATION bucket URL 's3://lake' ({keys})")
+        counts = [f"(SELECT count(*) FROM {source} t ({it}))" for it in ("id int", "id int, day int")]
+        assert run(cluster, f"SELECT {' = '.join(counts)}") == [(True,)] and listings
+        query = f"SELECT id FROM {source} WHERE day = 2 ORDER BY id"
+        assert run(cluster, query) == [(2,), (100,)]
+        answers["late"] = 403, b"<Error><Code>AccessDenied</Code></Error>"
+        assert run(cluster, query).startswith("58S01")
+        answers["late"] = 403, b"<Error><Code>InvalidObjectState</Code></Error>"
+        assert run(cluster, query.replace("day = 2", "day = 3")) == [(3,)]
+
+
+@pytest.mark.parametrize("change", ["DROP USER writer", "ALTER USER writer RIGHTS read"])
+def test_an_append_does_not_commit_once_its_user_has_lost_the_right(cluster: Cluster, store: Store, change: str) -> None:
+    def after_the_change(request: Any, send: Callable[[], Any]) -> Any:
+        if request.command == "PUT" and request.path.endswith("-m0.avro"):
+            rows(cluster, change)
+        return send()
+
+    with gateway(store.variables, after_the_change) as way:
+        keys = keys_of(way["AWS_ENDPOINT_URL"])
+        rows(cluster, f"DROP LOCATION IF EXISTS bucket; CREATE LOCATION bucket URL 's3://lake' ({keys})")
+        rows(cluster, "DROP USER IF EXISTS writer; CREATE USER writer PASSWORD 'p' RIGHTS admin")
+        outcome = run(cluster, "COPY numbers TO 's3://lake/revoked' (FORMAT iceberg)", user="writer", password="p")
+    assert isinstance(outcome, str) and not any("metadata.json" in key for key in store.keys("revoked"))

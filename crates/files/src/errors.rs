@@ -53,6 +53,7 @@ fn respelled(text: &str, from_and_to: impl Fn(String, String) -> (String, String
         "header" => from_and_to(" --no-header".into(), " HEADER false".into()),
         _ => from_and_to(format!(" --{}", name.replace('_', "-")), format!(" {}", name.to_uppercase())),
     });
-    let spellings = spellings.chain([from_and_to(" --header".into(), " HEADER true".into())]);
+    let others = [(" --decimal-point", " DECIMAL_COMMA false"), (" --header", " HEADER true")];
+    let spellings = others.map(|(flag, option)| from_and_to(flag.into(), option.into())).into_iter().chain(spellings);
     facts.to_owned() + &spellings.fold(advice.to_owned(), |advice, (from, to)| advice.replace(&from, &to))
 }

@@ -60,26 +60,39 @@ pub async fn find(
     }
     ReadOptions::respell(&mut request.options);
     let heads = Vec::from_iter(earlier.iter().filter_map(|it| it.1.table.as_ref()?.0.clone()));
+    let names_the_same = |(other, found): &&(FileRequest, Arc<FoundFiles>)| {
+        let [ours, theirs] = [&request, other].map(|it| it.paths.iter().map(|path| path.trim_end_matches('/')));
+        let [own, given] = [&request, other].map(|it| it.options.get("format").map(|it| it.to_lowercase()));
+        ours.eq(theirs) && own == given && found.set.location == location.name
+    };
+    let listed = earlier.iter().find(names_the_same).map(|it| it.1.set.clone());
     let turn = SEARCHES.acquire().await.map_err(Error::internal)?;
     let search = blocking_on(own_runtime()?, move || {
         let _turn = turn;
         match is_table {
             true => table::find(&location, request, &heads, pool_bytes),
-            false => search(&location, request, pool_bytes / LISTED_FILE_BYTES, warn),
+            false => search(&location, (request, listed.as_deref()), pool_bytes / LISTED_FILE_BYTES, warn),
         }
     });
     search.await.map_err(for_sql)
 }
 
+/// `earlier` has the files, if the statement has listed the same paths before.
 fn search(
     location: &DeclaredLocation,
-    request: FileRequest,
+    (request, earlier): (FileRequest, Option<&FileSet>),
     most_files: usize,
     warn: Option<Warn>,
 ) -> Result<FoundFiles> {
     let options = ReadOptions::parse(&request.options)?;
     let files = Location::declared(location, most_files).and_then(|root| {
-        wait(sources::list(&request.paths, |path| root.named(location, path), &options, warn.clone()))
+        let again = |listed| {
+            File::listed(&root, listed).and_then(|it| Ok((it.clone(), options.format_of(&it.location.shown)?)))
+        };
+        match earlier {
+            Some(earlier) => earlier.files.iter().map(again).collect(),
+            None => wait(sources::list(&request.paths, |path| root.named(location, path), &options, warn.clone())),
+        }
     });
     if let Some(expected) = request.options.get(LISTING)
         && !files.as_ref().is_ok_and(|files| sources::digest(files) == *expected)

@@ -137,8 +137,10 @@ pub fn read(root: Option<&Path>, path: &Path, expected_tag: &str, range: Range<u
     if bytes.len() as u64 == wanted { Ok(bytes.into()) } else { Err(ErrorKind::UnexpectedEof.into()) }
 }
 
+pub const CHANGED: &str = "the file has changed while it was read";
+
 pub fn changed() -> io::Error {
-    io::Error::other("the file has changed while it was read")
+    io::Error::other(CHANGED)
 }
 
 pub fn is_unfinished(name: &str) -> bool {

@@ -385,8 +385,8 @@ impl Scan {
         Ok(Some(Box::new(Open { file, pieces: pieces.enumerate(), deleted: Arc::default(), _memory: memory })))
     }
 
-    /// Whether the file has a column that others get from their folders. One that cannot be read, as it is archived or
-    /// still being written, is left to its folders.
+    /// Whether the file has a column that others get from their folders. One that is archived, damaged or still being
+    /// written is left to its folders. Any other failure of the store says nothing about the file.
     fn overrides_folders(&self, file: &(File, Format), options: &ReadOptions) -> Result<bool> {
         let Shape { columns, from_folders, .. } = &*self.shape;
         let columns = Vec::from_iter(from_folders.iter().map(|&at| columns[at].clone()));
@@ -398,10 +398,17 @@ impl Scan {
         };
         match opened {
             Ok(opened) => Ok(opened.is_some_and(|(file, _)| all.into_iter().any(|at| file.has_own(at)))),
-            Err(error) if matches!(error.state, SqlState::BAD_COPY_FORMAT | SqlState::FILE_UNAVAILABLE) => Ok(false),
+            Err(error) if error.state == SqlState::BAD_COPY_FORMAT || is_beyond_reach(&error) => Ok(false),
             Err(error) => Err(crate::explained(error)),
         }
     }
+}
+
+/// Stores tell these apart only in their texts.
+fn is_beyond_reach(error: &model::Error) -> bool {
+    let signs = ["InvalidObjectState", "NoSuchKey", "No such file", crate::local::CHANGED];
+    let said = [&error.message[..], error.hint.as_deref().unwrap_or_default()].concat();
+    error.state == SqlState::FILE_UNAVAILABLE && signs.iter().any(|sign| said.contains(sign))
 }
 
 fn extremes(file: &OpenFile, group: usize, position: usize) -> Extremes {

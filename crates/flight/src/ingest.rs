@@ -34,7 +34,7 @@ impl Call<'_> {
         let deadline = turn.times_out_at();
         turn.start_batch();
         let schema = self.schema_of(command, &mut turn).await?;
-        let (statements, memory) = self.read(&mut turn, &script(command, schema, &upload.columns)?).await?;
+        let (statements, memory) = self.read(&mut turn, &script(command, schema, &upload.declared_columns())?).await?;
         let mut last = None;
         for statement in statements {
             last = Some(turn.execute(&statement, &[]).await?);

@@ -74,6 +74,12 @@ impl<'a> Upload<'a> {
         Ok((descriptor.ok_or_else(|| violation("a descriptor is missing"))?, upload))
     }
 
+    /// As a table that is made for it has them.
+    pub fn declared_columns(&self) -> Vec<(String, Type)> {
+        let fields = self.columns.iter().zip(self.schema.fields());
+        fields.map(|((name, ty), field)| (name.clone(), columns::declared_type(field, *ty))).collect()
+    }
+
     pub fn is_untyped_list(&self, position: usize) -> bool {
         use arrow::datatypes::DataType::{LargeList, List};
         matches!(self.schema.field(position).data_type(), List(item) | LargeList(item) if item.data_type().is_null())

@@ -58,6 +58,11 @@ pub fn meaning(mut field: Field, ty: Type) -> Field {
     field
 }
 
+/// That of a new table's column for the field, whose values are read as `ty`.
+pub fn declared_type(field: &Field, ty: Type) -> Type {
+    if ty == Type::Text && field.extension_type_name() == Some(JSON) { Type::Json } else { ty }
+}
+
 pub fn as_text(array: &ArrayRef, ty: Type) -> ArrayRef {
     expression::to_text(array, ty, expression::TimeZone::default())
 }

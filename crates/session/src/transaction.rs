@@ -68,6 +68,7 @@ impl UserTransaction {
         }
         let tell = self.teller();
         if let Some(append) = self.append {
+            login.require(engine.authenticator(), self.right.unwrap_or(Right::None))?;
             Box::pin(append.commit()).await?;
         }
         self.work.commit(scope).await.map_err(tell)

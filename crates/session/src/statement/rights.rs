@@ -55,7 +55,7 @@ impl Request {
         Bound { statement, needs, .. }: &Bound,
     ) -> Result<()> {
         let relied_on = match statement {
-            Statement::User(_) | Statement::Acl { .. } => Right::Admin,
+            Statement::User(_) | Statement::Acl { .. } | Statement::Export { .. } => Right::Admin,
             _ if parsed.writes() => parsed.right().max(Right::Write),
             _ => Right::None,
         };
