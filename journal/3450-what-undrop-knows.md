@@ -33,6 +33,23 @@ Two things still tie such a transaction to its snapshot. A bookmark names it. An
 
 **The cost.** `BEGIN; CREATE TABLE c CLONE t; COMMIT` now fails with 40001 while others write to `t`. The changelog has the way around.
 
+## The random test
+
+`undrop::random` runs 800 random transactions, two in five of them alone and the others open while up to three more commit, against a model. We took out one rule at a time, and it failed each time:
+the marks, the name at the drop, the transaction's own drops, `StillDropped`, the clone's unchanged source, and the partitions. It has no faults, roles or bookmarks. The tests beside it cover the last two.
+
+## What it costs
+
+Medians of 15 statements on three nodes, in a barely optimised build on a busy machine, so only the differences tell anything:
+
+| | with 15 past states | with 4,030 |
+|---|---|---|
+| `DROP` of a table that is kept | 14 ms | 47 ms |
+| `DROP` of a partition, which reads all states | 23 ms | 80 ms |
+
+The first row does not search the states. It grows with them in release 0.9 too, from 4 ms to 18 in an optimised build.
+In the slow build, an `UNDROP` of 1,000 partitions took 5.6 s, beside other tests. Each partition's new id is a round of Raft.
+
 ## What stays as it was
 
 The clone of a partitioned table is a plain table, as the manual says. Its partitions would need made-up names, and programs may count on its taking any row.

@@ -11,4 +11,4 @@ The same mistake let an owner bring back a table that had been taken from her in
 
 **Tests.** `undrop::a_table_is_kept_under_the_name_and_the_rights_that_it_was_dropped_with`, `undrop::random`.
 
-**Cost.** None measurable. It takes cluster version 10.
+**Cost.** A few lookups in the catalog. It takes cluster version 10.

@@ -10,4 +10,4 @@
 
 **Test.** `changes::a_reader_is_told_if_its_table_was_swapped_or_published_after_the_bookmark`.
 
-**Cost.** None measurable.
+**Cost.** A few lookups in the catalog.
