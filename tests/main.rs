@@ -105,5 +105,6 @@ mod unwell;
 mod upgrades;
 mod users;
 mod versions;
+mod voters_room;
 mod whole_loads;
 mod writes;

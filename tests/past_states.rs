@@ -57,6 +57,39 @@ async fn a_table_reads_with_the_rows_and_columns_that_it_had() {
 }
 
 #[tokio::test]
+async fn a_time_in_a_parameter_reads_columns_that_have_since_changed() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT 1 AS k, 2 AS v, 3 AS w").await;
+    let then = SystemTime::now();
+    client.run("ALTER TABLE t DROP COLUMN v").await;
+    client.run("ALTER TABLE t ALTER w TYPE text").await;
+    let read =
+        async |columns| client.query_one(&format!("SELECT {columns} FROM t FOR SYSTEM_TIME AS OF $1"), &[&then]).await;
+    assert_eq!([read("v").await, read("w * 2").await].map(|row| row.unwrap().get::<_, i32>(0)), [2, 6]);
+    // This driver asks for the columns before it gives the time.
+    assert_eq!(read("*").await.unwrap_err().code().unwrap().code(), "55000");
+    assert_eq!(read("never").await.unwrap_err().code().unwrap().code(), "42703");
+}
+
+#[tokio::test]
+async fn the_newest_large_change_of_a_small_table_can_be_undone_after_any_number_of_edits() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t AS SELECT k, 0 AS v FROM generate_series(1, 500) k").await;
+    for _ in 0..30 {
+        client.run("UPDATE t SET v = v + 1").await;
+    }
+    let then = as_of_now(&client).await;
+    for change in ["DELETE FROM t", "INSERT INTO t VALUES (1, 1)", "INSERT INTO t VALUES (2, 2)", "UPDATE t SET v = 0"]
+    {
+        client.run(change).await;
+        assert_eq!(client.row(&format!("SELECT sum(v) FROM t {then}")).await, "15000");
+    }
+    assert_eq!(client.row("SELECT count(*) <= 11 FROM shardline.past_states").await, "t");
+}
+
+#[tokio::test]
 async fn a_clone_is_of_its_transactions_snapshot() {
     let cluster = Cluster::start(2).await;
     let (client, writer) = (cluster.connect(1).await, cluster.connect(2).await);

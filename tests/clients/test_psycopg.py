@@ -169,3 +169,15 @@ def test_a_key_of_a_rollup_may_have_a_parameter(connection, outputs, keys, rows)
 
 def test_an_empty_select_list_may_stand_before_where(connection: psycopg.Connection) -> None:
     assert connection.execute("SELECT EXISTS (SELECT WHERE 1 = 1)").fetchone() == (True,)
+
+
+@pytest.mark.parametrize("prepare", [False, True])
+def test_a_time_in_a_parameter_gives_the_columns_of_that_time(cluster, prepare):
+    with psycopg.connect(cluster.dsn, autocommit=True) as db:
+        db.execute("CREATE TABLE dated AS SELECT 1 AS k, 2 AS v")
+        times = [db.execute("SELECT now()").fetchone()]
+        db.execute("ALTER TABLE dated DROP COLUMN v")
+        times.append(db.execute("SELECT now()").fetchone())
+        read = "SELECT * FROM dated FOR SYSTEM_TIME AS OF %s"
+        assert [db.execute(read, time, prepare=prepare).fetchone() for time in 2 * times] == 2 * [(1, 2), (1,)]
+        db.execute("DROP TABLE dated PURGE")

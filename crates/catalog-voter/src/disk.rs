@@ -9,8 +9,10 @@ use catalog_copy::identity::Badge;
 use catalog_state::state::rows::{FrozenRows, ROWS, Rows};
 use memory::TheNode;
 use model::{Error, SqlState};
-use parking_lot::Mutex;
-use redb::{Database, Durability, ReadableDatabase, WriteTransaction};
+use parking_lot::{Mutex, RwLock};
+use redb::{
+    CompactionError, CompactionMode, Database, Durability, ReadableDatabase, ReadableTableMetadata, WriteTransaction,
+};
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -41,7 +43,8 @@ pub const CHECKPOINT_EVERY: Duration = Duration::from_secs(5);
 /// entries that a checkpoint has.
 #[derive(Clone)]
 pub struct Disk {
-    database: Arc<Database>,
+    /// Only `shrink` locks it for writing. Whoever has a transaction may wait for another reader, so none queues behind that.
+    database: Arc<RwLock<Database>>,
     state_file: StateFile,
     pub log_file: Arc<LogFile>,
     /// Held for a whole checkpoint.
@@ -67,7 +70,7 @@ impl Disk {
         state_file.defer_syncs()?;
         let (checkpointing, checkpointed, backoff, appender, log_tail) = Default::default();
         let latest_vote = Arc::new(Mutex::new(log_file.marks().vote));
-        let (database, log_file) = (Arc::new(database), Arc::new(log_file));
+        let (database, log_file) = (Arc::new(RwLock::new(database)), Arc::new(log_file));
         let disk = Self {
             database,
             state_file,
@@ -108,13 +111,14 @@ impl Disk {
     }
 
     pub fn rows(&self) -> io::Result<FrozenRows> {
-        let transaction = self.database.begin_read().map_err(io::Error::other)?;
+        let transaction = self.database.read_recursive().begin_read().map_err(io::Error::other)?;
         Ok(FrozenRows(transaction.open_table(ROWS).map_err(io::Error::other)?, None))
     }
 
     /// Changes the state. That is durable after the next checkpoint.
     pub fn write<T>(&self, work: impl FnOnce(&WriteTransaction) -> Result<T, redb::Error>) -> io::Result<T> {
-        let mut transaction = self.database.begin_write().map_err(io::Error::other)?;
+        let database = self.database.read_recursive();
+        let mut transaction = database.begin_write().map_err(io::Error::other)?;
         transaction.set_durability(Durability::None).map_err(io::Error::other)?;
         let result = work(&transaction).map_err(io::Error::other)?;
         transaction.commit().map_err(io::Error::other)?;
@@ -127,7 +131,7 @@ impl Disk {
         let checkpoint = async move {
             let (disk, began) = (this.clone(), Instant::now());
             let applied = blocking(move || {
-                pairing::commit(&disk.database, |transaction| {
+                pairing::commit(&disk.database.read_recursive(), |transaction| {
                     pairing::name_log(transaction, &disk.log_file)?;
                     Ok(progress(&Rows(transaction.open_table(ROWS)?))?.last_log_id)
                 })
@@ -144,6 +148,35 @@ impl Disk {
             Ok(())
         };
         memory::spawn(TheNode, checkpoint).await?
+    }
+
+    pub fn file_bytes(&self) -> io::Result<u64> {
+        self.state_file.allocated_bytes()
+    }
+
+    /// Those of the pages that hold rows. It reads all of them.
+    pub fn used_bytes(&self) -> io::Result<u64> {
+        let stats = self.rows()?.0.stats().map_err(io::Error::other)?;
+        Ok(stats.stored_bytes() + stats.metadata_bytes() + stats.fragmented_bytes())
+    }
+
+    /// Moves the state to the start of its file, and cuts off the rest. Reads and commits wait meanwhile. False if some were
+    /// under way.
+    pub async fn shrink(&self) -> io::Result<bool> {
+        self.checkpoint().await?;
+        let (this, turn) = (self.clone(), self.checkpointing.clone().lock_owned().await);
+        blocking(move || {
+            let (_turn, Some(mut database)) = (turn, this.database.try_write()) else { return Ok(false) };
+            this.state_file.with_plain_syncs(|| {
+                // This is a checkpoint too, and so must name the log that leads to it.
+                pairing::commit(&database, |transaction| pairing::name_log(transaction, &this.log_file))?;
+                match database.compact(CompactionMode::Balanced) {
+                    Err(CompactionError::TransactionInProgress) => Ok(false),
+                    outcome => outcome.map(|_| true).map_err(io::Error::other),
+                }
+            })?
+        })
+        .await
     }
 
     /// Returns once the state on the disk has this entry, which must have been applied.

@@ -42,6 +42,7 @@ mod recovery;
 mod register;
 #[cfg(test)]
 mod replay_tests;
+mod shrinking;
 mod slowness;
 mod standby;
 mod standby_file;

@@ -301,6 +301,7 @@ impl Membership {
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
             result = voter.keep_checkpointing() => result,
+            result = voter.keep_shrinking(&self.dir) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }

@@ -15,7 +15,7 @@ use std::{
     fs::File,
     io,
     ops::Range,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::Path,
     sync::{
         Arc,
@@ -104,6 +104,26 @@ impl StateFile {
         let side_file = tempfile::tempfile_in(self.0.file.path.parent().unwrap_or(Path::new(".")))?;
         self.0.backlog.write().side_file = Some(Arc::new(side_file));
         Ok(())
+    }
+
+    /// Syncs wait for the disk while `work` runs, so it may make any number of durable commits. The last must have been published.
+    pub fn with_plain_syncs<T>(&self, work: impl FnOnce() -> T) -> io::Result<T> {
+        let side_file = {
+            let backlog = &mut *self.0.backlog.write();
+            if backlog.unpublished.is_some() || !backlog.diverted.is_empty() {
+                return Err(io::Error::other("a checkpoint has not ended"));
+            }
+            backlog.header = None;
+            backlog.side_file.take()
+        };
+        let outcome = work();
+        self.0.backlog.write().side_file = side_file;
+        Ok(outcome)
+    }
+
+    /// What it takes of the disk.
+    pub fn allocated_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.file.file.metadata()?.blocks() * 512)
     }
 
     /// Says whether nothing is left to do. Only one caller may be taking steps.

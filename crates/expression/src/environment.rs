@@ -31,6 +31,8 @@ pub struct Environment {
     pub literal_clock: Option<Arc<LiteralClock>>,
     /// Whether the client wants an answer's numerics in one scale for each column, as Arrow and Parquet have them.
     pub decimals: bool,
+    /// For describing a statement whose AS OF has a parameter: the tables have their columns of this time, or else of today.
+    pub described_as_of: Option<i64>,
     pub last_values: LastValues,
     pub enums: KnownEnums,
 }
@@ -116,6 +118,7 @@ impl Default for Environment {
         let (user, database, search_path) = (String::new(), String::new(), vec![model::PUBLIC.into()]);
         Self {
             now: 0,
+            described_as_of: None,
             statement_start: 0,
             time_zone: TimeZone::default(),
             zone_was_used: Arc::default(),

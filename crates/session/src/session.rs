@@ -183,6 +183,7 @@ impl Session {
             now,
             statement_start: self.requested_micros.max(now),
             literal_clock: None,
+            described_as_of: None,
             decimals: self.settings.decimals,
             last_values: self.last_values.clone(),
             enums: Default::default(),
@@ -244,6 +245,11 @@ impl Session {
         self.inspect(parsed, declared).await.inspect_err(|_| self.fail())
     }
 
+    /// The columns of a query that `is_dated_by_parameter`, which depend on the values.
+    pub async fn describe_with(&mut self, parsed: &Parsed, values: &[(Value, Type)]) -> Result<Description> {
+        self.describe_as(parsed, Parameters::Values(values)).await.inspect_err(|_| self.fail())
+    }
+
     /// As `describe`, but an error leaves the transaction as it is.
     pub async fn inspect(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
         if let Some(command) = parsed.session_command() {
@@ -259,9 +265,13 @@ impl Session {
                 columns,
             });
         }
+        self.describe_as(parsed, Parameters::Declared(declared)).await
+    }
+
+    async fn describe_as(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Description> {
         self.check_not_failed()?;
         let request = self.request();
-        let work = request.describe(&self.transaction, parsed, declared);
+        let work = request.describe(&self.transaction, parsed, parameters);
         let described = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }

@@ -41,12 +41,11 @@ impl Request {
         &self,
         transaction: &UserTransaction,
         parsed: &Parsed,
-        declared: &[Option<Type>],
+        parameters: Parameters<'_>,
     ) -> Result<Description> {
         let Self { engine, caller, .. } = self;
         let view = transaction.work.peek(&engine.coordinator).await?;
         let authority = self.authority(transaction, &view)?;
-        let parameters = Parameters::Declared(declared);
         let (bound, _) = system::bind(
             &engine.system,
             caller,

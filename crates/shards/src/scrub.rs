@@ -115,6 +115,8 @@ impl Shards {
     pub(crate) async fn keep_checking_names(&self, every: Duration) -> Infallible {
         loop {
             sleep(staggered(every)).await;
+            let disk = self.0.disk.clone();
+            let _ = memory::spawn_blocking(TheNode, move || disk.look_for_packs()).await;
             self.check_names().await;
         }
     }

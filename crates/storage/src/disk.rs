@@ -183,6 +183,11 @@ impl Disk {
         Some(file)
     }
 
+    /// Finds the segments in packs that have been put back since the start.
+    pub fn look_for_packs(&self) {
+        self.packs.look_again()
+    }
+
     /// The segment's length, if it is there.
     pub fn stored_bytes(&self, path: &Path) -> Option<u64> {
         self.packs.stored_bytes(path)

@@ -18,7 +18,7 @@ use std::{
 
 use memory::{file_call, sync_call};
 use model::Result;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{StoredFile, open_file, stored_file::InMemory};
@@ -51,6 +51,10 @@ pub(crate) struct Packs {
     /// That of the `Disk`.
     dir: PathBuf,
     state: RwLock<State>,
+    /// It gives each new pack its salt, by which this process knows its own.
+    salts: RandomState,
+    /// The length of each pack at the last look into the folder.
+    seen: Mutex<HashMap<Arc<Path>, u64>>,
 }
 
 #[derive(Default)]
@@ -109,10 +113,20 @@ impl State {
 }
 
 impl Packs {
-    /// Finds the records in `dir`. What cannot be read is left out, and so counts as missing.
     pub fn open(dir: &Path) -> Self {
-        let packs = Self { dir: dir.into(), state: RwLock::default() };
-        let folder = dir.join(PACKS_FOLDER);
+        let packs = Self { dir: dir.into(), ..Self::default() };
+        packs.look(true);
+        packs
+    }
+
+    /// For packs that an operator has put back.
+    pub fn look_again(&self) {
+        self.look(false)
+    }
+
+    /// Finds the records of the packs that it does not know. What cannot be read is left out, and so counts as missing.
+    fn look(&self, is_start: bool) {
+        let (folder, mut seen) = (self.dir.join(PACKS_FOLDER), self.seen.lock());
         let parse = |entry: fs::DirEntry| {
             let name = entry.file_name().into_string().ok()?;
             let (number, salt) = name.strip_suffix(".pack")?.split_once('-')?;
@@ -121,20 +135,35 @@ impl Packs {
         let mut found =
             Vec::from_iter(fs::read_dir(&folder).into_iter().flatten().map_while(Result::ok).filter_map(parse));
         found.sort();
+        // One that is still being copied in is read again once it has grown.
+        let length = |path: &Path| path.metadata().map_or(0, |it| it.len());
+        let earlier =
+            std::mem::replace(&mut *seen, found.iter().map(|(.., it)| (Arc::clone(it), length(it))).collect());
+        found
+            .retain(|(number, salt, path)| earlier.get(path) != seen.get(path) && *salt != self.salts.hash_one(number));
+        if found.is_empty() {
+            return;
+        }
         // An earlier process may have ended before its syncs.
         let are_named = File::open(&folder).and_then(|folder| folder.sync_all()).is_ok();
         for (number, salt, path) in found {
-            packs.state.write().next_number = number.saturating_add(1);
-            packs.hold(&path);
-            if are_named && packs.take_over(&path, salt).is_ok() {
-                packs.release(&path);
+            {
+                let state = &mut *self.state.write();
+                state.next_number = state.next_number.max(number.saturating_add(1));
+            }
+            self.hold(&path);
+            // Only the next start deletes a pack that has come later and seems empty.
+            if are_named
+                && self.take_over(&path, salt, is_start).is_ok()
+                && (is_start || self.state.read().uses[&path] > 1)
+            {
+                self.release(&path);
             }
         }
-        packs
     }
 
     /// Fails if any of the pack could not be read.
-    fn take_over(&self, pack: &Arc<Path>, salt: u64) -> io::Result<()> {
+    fn take_over(&self, pack: &Arc<Path>, salt: u64, is_start: bool) -> io::Result<()> {
         let file = File::open(pack)?;
         file.sync_data()?;
         let (pack_bytes, mut start, mut outcome) = (file.metadata()?.len(), 0, Ok(()));
@@ -147,6 +176,13 @@ impl Packs {
             };
             let (path, record) = (self.dir.join(name), Record { pack: pack.clone(), start, bytes });
             start = record.end().next_multiple_of(BLOCK_BYTES);
+            // What this process has stored or found already stays as it is.
+            if !is_start {
+                if !self.has(&path) && !path.exists() && record.end() <= pack_bytes {
+                    self.add(path, record);
+                }
+                continue;
+            }
             // A segment is stored again only after its record has failed or been deleted, so the later copy counts.
             self.remove(&path);
             if path.exists() {
@@ -229,7 +265,7 @@ impl Packs {
             state.next_number = state.next_number.saturating_add(1);
             state.next_number - 1
         };
-        let salt = RandomState::new().hash_one(number);
+        let salt = self.salts.hash_one(number);
         let path: Arc<Path> = self.dir.join(PACKS_FOLDER).join(format!("{number}-{salt:x}.pack")).into();
         let file = file_call(|| File::create_new(&path))?;
         self.hold(&path);

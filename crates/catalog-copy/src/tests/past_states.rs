@@ -113,3 +113,17 @@ fn a_time_that_was_far_ahead_is_taken_from_the_state_that_got_it() {
     let back = 30 * SECOND;
     assert_eq!(spans, [(10 * SECOND, back - 2), (back - 2, back - 1), (back - 1, back), (back, 40 * SECOND)]);
 }
+
+#[test]
+fn a_flood_of_costly_states_ends_and_leaves_room_for_a_cheap_one() {
+    let (mut bench, room) = (newest(), VoterRoom { history_bytes: 1 << 20, ..VoterRoom::UNLIMITED });
+    (0..100).for_each(|_| drop(bench.load(ORDERS)));
+    for id in (100..130).map(TableId) {
+        bench.write(|_| cloning(ORDERS, id)).unwrap();
+        bench.write(|_| decided(vec![Change::DropTable(id)], id.0.into(), room)).unwrap();
+    }
+    let kept = bench.followed().past_states().len();
+    assert!((5..20).contains(&kept), "{kept}");
+    bench.write(|_| decided(vec![Change::DropTable(REGIONS)], 130, room)).unwrap();
+    assert_eq!(bench.followed().past_states().len(), kept + 1);
+}

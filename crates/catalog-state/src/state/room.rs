@@ -33,6 +33,13 @@ const INDEX_BYTES: u64 = 128;
 /// A drop of no more than this is never refused. It mostly fits into pages that the file has free.
 const SMALL_DROP_BYTES: u64 = 1 << 20;
 
+/// So little, or this part of the room, is small.
+const SMALL_BYTES: u64 = 16 << 10;
+const SMALL_ONE_IN: u64 = 2048;
+
+/// A state is worth its room if its files are so many times larger.
+const WORTH_TIMES: u64 = 8;
+
 /// The disks' figures are about this old, so what was written since counts against them.
 const UNSEEN_HALVES_MICROS: i64 = 1_000_000;
 
@@ -114,10 +121,13 @@ impl<'a> Budget<'a> {
         let Some(Decision { room, .. }) = self.decision else { return Ok(true) };
         let Some(definition) = Overlay::default().over(rows, NEWEST).table(table)? else { return Ok(false) };
         let bytes = definitions_bytes(&definition) + self.listings_bytes(rows, &[table], room.history_bytes)?;
+        let file_bytes = Overlay::default().over(rows, NEWEST).size(table)?.unwrap_or_default().bytes;
+        // A flood of wide definitions or of tiny files must not cost other tables their history.
+        let is_cheap = bytes <= SMALL_BYTES.max(room.history_bytes / SMALL_ONE_IN).max(file_bytes / WORTH_TIMES);
         let Spent { unseen, on_history } = self.spent(rows)?;
-        let fits = unseen.bytes + 2 * (on_history.bytes + bytes) <= room.history_bytes;
+        let fits = unseen.bytes + 2 * (bytes + if is_cheap { 0 } else { on_history.bytes }) <= room.history_bytes;
         if fits {
-            on_history.bytes += bytes;
+            (if is_cheap { unseen } else { on_history }).bytes += bytes;
         }
         Ok(fits)
     }
@@ -143,7 +153,7 @@ impl<'a> Budget<'a> {
             segments += unchanged.over(rows, NEWEST).size(table)?.unwrap_or_default().segments;
         }
         let most_bytes = segments * (MOST_LISTING_BYTES + INDEX_BYTES) * DISK_BYTES_PER_BYTE;
-        if most_bytes <= room_bytes / 1024 {
+        if most_bytes <= room_bytes / SMALL_ONE_IN {
             return Ok(most_bytes);
         }
         let mut bytes = segments * INDEX_BYTES;

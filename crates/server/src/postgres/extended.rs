@@ -61,6 +61,8 @@ struct Statement {
     is_begin: bool,
     may_be_in_batch: bool,
     quotes_relative_time: bool,
+    /// A query whose columns may depend on the time in a parameter. `columns` are those that the client was last told.
+    is_dated: bool,
     _memory: Held,
 }
 
@@ -127,7 +129,7 @@ impl Connection {
         match request {
             Request::Parse(parse) => self.parse(parse).await,
             Request::Bind(bind) => self.bind(bind),
-            Request::Describe(describe) => self.describe(describe),
+            Request::Describe(describe) => self.describe(describe).await,
             Request::Execute(execute) => self.fetch(execute).await,
             Request::Close(close) => self.close(close),
             Request::Flush(_) => self.flush_early().await,
@@ -198,6 +200,7 @@ impl Connection {
             is_declared,
             columns,
             is_query,
+            is_dated: is_query && statements.iter().any(Parsed::is_dated_by_parameter),
             changes_answers,
             is_begin,
             may_be_in_batch,
@@ -277,8 +280,14 @@ impl Connection {
         self.wire.send(BindComplete::new())
     }
 
-    fn describe(&mut self, describe: Describe) -> Result<()> {
+    async fn describe(&mut self, describe: Describe) -> Result<()> {
         let name = describe.name.unwrap_or_default();
+        let is_dated = |portal: &mut Portal| portal.statement.is_dated && matches!(portal.progress, Progress::NotRun);
+        if describe.target_type != TARGET_TYPE_BYTE_STATEMENT
+            && self.prepared.portals.get_mut(&name).is_some_and(is_dated)
+        {
+            Box::pin(self.describe_at_its_time(&name)).await?;
+        }
         let (statement, formats) = if describe.target_type == TARGET_TYPE_BYTE_STATEMENT {
             let statement = self.prepared.statement(&name)?;
             self.wire.send(ParameterDescription::new(statement.parameters.iter().map(|(oid, _)| *oid).collect()))?;
@@ -293,6 +302,27 @@ impl Connection {
             Some(columns) => self.wire.send(types::row_description(columns, formats)),
             None => self.wire.send(NoData::new()),
         }
+    }
+
+    /// Gives the portal the columns of the time that it was bound to. A client may rely on those for the statement's next one.
+    async fn describe_at_its_time(&mut self, name: &str) -> Result<()> {
+        let mut portal = self.prepared.portals.remove(name).ok_or_else(|| no_portal(name))?;
+        let old = portal.statement.clone();
+        let (mut parsed, _memory) = self.read(&old.text).await?;
+        let parsed = parsed.swap_remove(0).prepared(old.prepared_at);
+        let columns = self.wire.while_connected(self.session.describe_with(&parsed, &portal.parameters)).await?.columns;
+        let [new_columns, old_columns] = [&columns, &old.columns].map(|it| it.as_deref().unwrap_or_default());
+        if !looks_alike(new_columns, old_columns, oids::modifier) {
+            let columns_bytes: usize = new_columns.iter().map(|column| size_of_val(column) + column.0.len()).sum();
+            let bytes = ENTRY_BYTES + old.text.len() + 2 * size_of_val(&old.parameters[..]) + columns_bytes;
+            let _memory = self.hold(&old.text, bytes, "another prepared statement")?;
+            let (text, parameters, is_declared) = (old.text.clone(), old.parameters.clone(), old.is_declared.clone());
+            portal.statement = Arc::new(Statement { text, parameters, is_declared, columns, _memory, ..*old });
+            let named = self.prepared.statements.values_mut().find(|it| Arc::ptr_eq(it, &old));
+            named.into_iter().for_each(|it| *it = portal.statement.clone());
+        }
+        self.prepared.portals.insert(name.into(), portal);
+        Ok(())
     }
 
     /// A portal that fails is gone: fetching from it again could only skip rows.
@@ -371,11 +401,16 @@ impl Connection {
     ) -> Result<Option<Answer>> {
         let parsed = parsed.prepared(statement.prepared_at);
         // An upsert may have committed by the time that its columns are seen.
-        if parsed.may_run_again() && statement.columns.is_some() {
+        if parsed.may_run_again() && statement.columns.is_some() && !statement.is_dated {
             self.check_description(statement, &parsed).await?;
         }
         let Some(answer) = self.execute(&parsed, parameters, formats, ends_batch).await? else { return Ok(None) };
         let described = statement.columns.as_deref().unwrap_or_default();
+        if statement.is_dated {
+            return looks_alike(&answer.columns, described, |_| 0)
+                .then_some(Some(answer))
+                .ok_or_else(other_columns_then);
+        }
         if !looks_alike(&answer.columns, described, oids::modifier) {
             if parameters.is_empty() || !looks_alike(&answer.columns, described, |_| 0) {
                 return Err(result_changed());
@@ -428,6 +463,12 @@ fn looks_alike(one: &[(String, Type)], other: &[(String, Type)], modifier: fn(Ty
 
 fn result_changed() -> Error {
     Error::new(SqlState::FEATURE_NOT_SUPPORTED, RESULT_CHANGED)
+}
+
+fn other_columns_then() -> Error {
+    let message = "at that time the query has other columns than the client was told when it was prepared";
+    Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
+        .with_hint("Name the columns, or give the time as a literal.")
 }
 
 fn no_statement(name: &str) -> Error {

@@ -22,7 +22,10 @@ mod write;
 pub use define::{follow_recipe, free_name};
 pub use describe::{default_as_written_now, definition, grouped_keys, portable_formula, portable_view};
 use expression::Environment;
-use model::{Error, Result, SYSTEM_SCHEMAS, SqlState};
+use model::{
+    Error, Result, SYSTEM_SCHEMAS, SqlState,
+    history::{Ending, PastState},
+};
 pub use query::constants;
 pub use query::{AGGREGATES, WINDOW_FUNCTIONS, column_name, signed_number};
 pub use resolve::{
@@ -34,8 +37,30 @@ pub use write::{ReplicatedChanges, any_change_within};
 
 use crate::{Bound, Parameters, Parsed, PreparedAt, Schema, limits::on_large_stack, parse::Syntax};
 
+/// A statement that fits no table of today is tried on so many past states.
+const STATES_TRIED: usize = 32;
+
 /// Resolves the names in `parsed`, and types its expressions.
 pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
+    let bound = bind_in(parsed, schema, environment, parameters);
+    if bound.is_ok() || !matches!(parameters, Parameters::Declared(_)) || !parsed.is_dated_by_parameter() {
+        return bound;
+    }
+    // The time has yet to come, and may be one at which the tables had other columns.
+    let (text, mut states) = (parsed.text().to_lowercase(), schema.past_states());
+    states.retain(|state| {
+        matches!(state.ended_by, Ending::Alter | Ending::Drop) && text.contains(&state.name.name.to_lowercase())
+    });
+    let at = |state: &PastState| Environment { described_as_of: Some(state.from), ..environment.clone() };
+    states
+        .iter()
+        .rev()
+        .take(STATES_TRIED)
+        .find_map(|it| bind_in(parsed, schema, &at(it), parameters).ok())
+        .map_or(bound, Ok)
+}
+
+fn bind_in(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
     let environment = &mut environment.clone();
     let is_built_in = |name: &str| SYSTEM_SCHEMAS.contains(&name) || name == model::temporary::ALIAS;
     environment

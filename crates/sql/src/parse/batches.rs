@@ -36,6 +36,12 @@ impl Parsed {
         text.contains('\\') || RELATIVE_TIMES.into_iter().any(is_quoted)
     }
 
+    /// Whether the time of a FOR SYSTEM_TIME AS OF may be a parameter. "Yes" is always safe.
+    pub fn is_dated_by_parameter(&self) -> bool {
+        const WORD: &[u8] = b"system_time";
+        self.text().contains('$') && self.text().as_bytes().windows(WORD.len()).any(|it| it.eq_ignore_ascii_case(WORD))
+    }
+
     pub(crate) fn single_row_insert(&self) -> Option<(&Insert, &[Cell])> {
         match self.syntax() {
             Syntax::Insert(insert) if insert.with.is_none() && insert.returning.is_empty() => match &insert.source {

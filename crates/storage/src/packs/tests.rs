@@ -153,3 +153,19 @@ async fn a_pack_that_stays_open_for_scans_hides_neither_its_loss_nor_its_damage_
     (0..3).for_each(|number| disk.remove("7", &number.to_string()).unwrap());
     assert_eq!((packs_in(dir.path()).len(), open_packs()), (0, 0));
 }
+
+#[tokio::test]
+async fn a_pack_that_is_put_back_is_found_without_a_restart_even_while_it_is_copied() {
+    let dir = tempfile::tempdir().unwrap();
+    store(&Disk::open(dir.path().into()).unwrap(), 0..6).await;
+    let packs = Vec::from_iter(packs_in(dir.path()).into_iter().map(|path| (fs::read(&path).unwrap(), path)));
+    packs.iter().for_each(|(_, path)| fs::remove_file(path).unwrap());
+    let disk = Disk::open(dir.path().into()).unwrap();
+    store(&disk, [2, 6]).await;
+    for sixths in [0, 3, 6] {
+        packs.iter().for_each(|(bytes, path)| fs::write(path, &bytes[..bytes.len() * sixths / 6]).unwrap());
+        disk.look_for_packs();
+        assert_eq!(unsound(&disk, 7).is_empty(), sixths == 6);
+    }
+    assert_eq!(disk.files().unwrap().count(), 7);
+}

@@ -62,7 +62,10 @@ impl QueryBinder<'_> {
             Value::Null if self.parameters.describing() => None,
             _ => return fail(SqlState::INVALID_PARAMETER_VALUE, format!("{CLAUSE} takes a time that has passed")),
         };
-        let then = self.resolver.table_at(name, micros)?;
+        let mut then = self.resolver.table_at(name, micros)?;
+        if let Some(assumed) = self.environment.described_as_of.filter(|_| micros.is_none()) {
+            then = self.resolver.with_columns_of(assumed, then)?;
+        }
         self.note_whole_read(&then.definition);
         Ok(then)
     }

@@ -126,6 +126,15 @@ impl Resolver<'_> {
         Err(not_kept(name))
     }
 
+    /// For a description only. It is the first state of the table, or of one that had its name, that lasted beyond that time.
+    pub fn with_columns_of(&self, micros: i64, newest: Then) -> Result<Then> {
+        let is_of_it = |it: &PastState| it.origin == newest.today.origin || newest.today.is_called(&it.name);
+        match self.schema.past_states().iter().find(|it| it.until > micros && is_of_it(it)) {
+            Some(state) => self.state_of_dropped(state, state),
+            None => Ok(newest),
+        }
+    }
+
     fn kept_tables(&self, state: &PastState) -> Result<(Arc<Table>, Arc<Table>)> {
         self.schema.past_tables(state.id).ok_or_else(|| Error::internal(format!("past state {} is gone", state.id)))
     }
