@@ -1,7 +1,10 @@
-//! What an open transaction may do after others have changed rights. With one node, it has heard of each commit at once.
+//! What an open transaction may do after others have changed rights.
 
 use super::with_roles;
-use crate::harness::{Client, Cluster};
+use crate::{
+    harness::{Client, Cluster},
+    users::log_in,
+};
 
 const BEGIN: &str = "BEGIN; SELECT 1; SAVEPOINT s";
 const NARROWER: &str = "CREATE OR REPLACE VIEW v AS SELECT 1 FROM t LIMIT 0; GRANT SELECT ON v TO ann";
@@ -228,4 +231,108 @@ async fn a_lone_statement_gets_the_rows_of_one_policy_while_that_is_replaced() {
         }
     };
     tokio::join!(replace, read);
+}
+
+#[tokio::test]
+async fn a_revoke_holds_on_every_node_once_it_is_acknowledged() {
+    let cluster = Cluster::start(6).await;
+    let (admin, _) = with_roles(&cluster).await;
+    admin.run("CREATE TABLE t AS SELECT 1 AS a DISTRIBUTED REPLICATED").await;
+    let far = admin.row("SELECT max(node) FROM shardline.nodes WHERE NOT is_voter").await;
+    let ann = log_in(&cluster, far[1..].parse().unwrap(), "ann", "pw").await.unwrap();
+    for round in 0..100 {
+        admin.run("GRANT SELECT, INSERT ON t TO ann").await;
+        let (first, then) = [("TABLE t", "TABLE t"), ("INSERT INTO t VALUES (2)", "COMMIT")][round % 2];
+        ann.run(&format!("BEGIN; {first}")).await;
+        admin.run("REVOKE ALL ON t FROM ann").await;
+        assert_eq!(ann.state(then).await, "42501");
+        ann.run("ROLLBACK").await;
+    }
+    for _ in 0..30 {
+        admin.run("ALTER USER ann RIGHTS write").await;
+        ann.run("BEGIN; INSERT INTO t VALUES (3)").await;
+        admin.run("ALTER USER ann RIGHTS none").await;
+        assert_eq!(ann.state("COMMIT").await, "42501");
+    }
+    assert_eq!(admin.rows("TABLE t").await, ["1"]);
+}
+
+#[tokio::test]
+async fn the_privileges_of_a_write_must_last_until_its_commit() {
+    let cluster = Cluster::start(1).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    let insert = "INSERT INTO hr.pay VALUES (3, 3)";
+    for (grant, sql, revoke) in [
+        ("INSERT (id) ON hr.pay TO ann", "INSERT INTO hr.pay VALUES (3)", "INSERT (id) ON hr.pay FROM ann"),
+        ("DELETE ON hr.pay TO analysts", "DELETE FROM hr.pay", "DELETE ON hr.pay FROM analysts"),
+        ("CREATE ON SCHEMA hr TO ann", "CREATE TABLE hr.t (a int)", "CREATE ON SCHEMA hr FROM ann"),
+        ("bob TO ann", insert, "bob FROM ann"),
+        ("bob TO ann", &format!("SET LOCAL ROLE bob; {insert}"), "bob FROM ann"),
+    ] {
+        admin.run(&format!("GRANT {grant}")).await;
+        ann.run(&format!("BEGIN; {sql}")).await;
+        admin.run(&format!("REVOKE {revoke}")).await;
+        assert_eq!(ann.state("COMMIT").await, "42501", "{sql}");
+    }
+    // Neither another's REVOKE of something else counts, nor one of its own.
+    admin.run("GRANT INSERT, DELETE ON hr.pay TO ann; GRANT bob TO ann WITH ADMIN OPTION").await;
+    ann.run(&format!("BEGIN; {insert}; CREATE TABLE hr.t (a int); REVOKE bob FROM ann")).await;
+    admin.run("REVOKE DELETE ON hr.pay FROM ann").await;
+    ann.run("COMMIT").await;
+    assert_eq!(admin.row("SELECT count(*) FROM hr.pay").await, "3");
+}
+
+#[tokio::test]
+async fn nothing_temporary_keeps_a_role_from_being_dropped() {
+    let cluster = Cluster::start(2).await;
+    let (admin, ann) = with_roles(&cluster).await;
+    admin.run("CREATE ROLE other").await;
+    ann.run("CREATE TEMP VIEW v AS SELECT 1; CREATE TEMP TABLE t (a int); GRANT SELECT ON v, t TO other").await;
+    admin.run("DROP ROLE other").await;
+    ann.run("COMMENT ON VIEW v IS 'still of use'; TABLE v").await;
+    admin.run("DROP USER ann").await;
+    assert!(ann.simple_query("TABLE hr.total").await.is_err());
+}
+
+#[tokio::test]
+async fn a_portal_reads_as_the_role_that_bound_it() {
+    let cluster = Cluster::start(1).await;
+    let (admin, _) = with_roles(&cluster).await;
+    let policy = "ALTER TABLE hr.pay ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON hr.pay USING (id = 1)";
+    admin.run(&format!("GRANT SELECT ON hr.pay TO ann; {policy}")).await;
+    let dsn = format!("postgresql://shardline:{}@{}/shardline", cluster.password(), cluster.node(1).sql);
+    let (mut client, connection) = tokio_postgres::connect(&dsn, tokio_postgres::NoTls).await.unwrap();
+    let work = async move {
+        for (set, reset) in [
+            ("SET ROLE ann", "RESET ROLE"),
+            ("SET SESSION AUTHORIZATION ann", "RESET SESSION AUTHORIZATION"),
+            ("SET ROLE ann", "SELECT set_config('role', 'none', true)"),
+        ] {
+            let transaction = client.transaction().await.unwrap();
+            transaction.batch_execute(set).await.unwrap();
+            let portal = transaction.bind("TABLE hr.pay", &[]).await.unwrap();
+            transaction.batch_execute(reset).await.unwrap();
+            assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 1, "{reset}");
+            transaction.rollback().await.unwrap();
+        }
+    };
+    tokio::join!(connection, work).0.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_fails_if_a_role_that_it_names_is_dropped_first() {
+    let cluster = Cluster::start(1).await;
+    let (admin, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    for naming in [
+        "CREATE TABLE t (a int); GRANT SELECT ON t TO leaver",
+        "CREATE VIEW v AS SELECT 1; ALTER VIEW v OWNER TO leaver",
+        "CREATE TABLE u (a int); CREATE POLICY p ON u TO leaver USING (true)",
+        "CREATE SCHEMA s AUTHORIZATION leaver",
+    ] {
+        admin.run("CREATE ROLE leaver").await;
+        admin.run("BEGIN STAGED").await;
+        admin.run(naming).await;
+        other.run("DROP ROLE leaver").await;
+        assert_eq!(admin.state("COMMIT").await, "40001", "{naming}");
+    }
 }

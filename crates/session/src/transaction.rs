@@ -1,7 +1,7 @@
 use access::Login;
-use catalog::Ticket;
+use catalog::{Premise, Ticket};
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Error, Result, Right, SqlState, TableId};
+use model::{ClusterVersion, Error, Result, Right, SqlState};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -13,11 +13,14 @@ pub struct UserTransaction {
     listing: Option<Listing>,
     /// The most that its statements have needed.
     right: Option<Right>,
+    pub relied: access::Relied,
+    /// It has a statement that changes rights, which the audit record must have before anybody hears of the commit.
+    pub changes_rights: bool,
     /// It has changed a table of which its role may not read every row.
     pub has_written_blindly: bool,
     /// Its present statement is all of it, and so may commit outside the cluster.
     pub is_one_statement: bool,
-    /// To an Iceberg table. It commits when its statement can no longer be canceled.
+    /// To an Iceberg table. It commits with the transaction, and no other statement may come between.
     pub append: Option<Box<system::Append>>,
 }
 
@@ -25,7 +28,16 @@ impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, listing: None, right: None, has_written_blindly: false, is_one_statement: false, append: None }
+        Self {
+            work,
+            listing: None,
+            right: None,
+            relied: Default::default(),
+            changes_rights: false,
+            has_written_blindly: false,
+            is_one_statement: false,
+            append: None,
+        }
     }
 
     /// As `Transaction::view`.
@@ -38,15 +50,18 @@ impl UserTransaction {
     }
 
     /// For a statement that has been bound.
-    pub fn note_reads(&mut self, tables: Vec<TableId>, locks_rows: bool) -> Result<()> {
-        if locks_rows && self.work.read_only == Some(true) {
+    pub fn note_reads(&mut self, premises: sql::Premises) -> Result<()> {
+        if premises.locks_rows && self.work.read_only == Some(true) {
             let message = "cannot execute SELECT FOR UPDATE or FOR SHARE in a read-only transaction";
             return Err(Error::new(SqlState::READ_ONLY_TRANSACTION, message));
         }
-        self.work.serial.named.extend(tables);
-        // A lock would end before the client has the rows of a query that is all of its transaction.
-        self.work.serial.has_locked |= locks_rows && (!self.is_one_statement || self.work.is_writing());
-        Ok(())
+        // A lock would end before the client has the rows of a query that is all of its transaction. Whether the first of a
+        // pipeline is that shows only when another follows.
+        let (is_writing, is_staged, serial) = (self.work.is_writing(), self.work.is_staged(), &mut self.work.serial);
+        serial.has_locked |=
+            serial.has_locked_unless_alone || premises.locks_rows && (!self.is_one_statement || is_writing);
+        serial.has_locked_unless_alone = premises.locks_rows;
+        serial.note(premises, is_writing && !is_staged)
     }
 
     /// The user must have the right now, and still have it at the commit.
@@ -62,11 +77,34 @@ impl UserTransaction {
         Ok(())
     }
 
+    /// Before a commit that its client has asked for after the last statement, and so perhaps after somebody's REVOKE.
+    /// The catalog checks the user's own rights, and `commit` the privileges, for which this node must be up to date.
+    pub async fn hear_of_revokes(&mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        let Some(right) = self.right.filter(|_| self.work.is_writing()) else { return Ok(()) };
+        let latest = engine.catalog().latest();
+        if let Some(id) = login.user_id().filter(|_| latest.cluster_version() >= ClusterVersion::V10) {
+            self.work.of_user = Some(Premise::UserHas(login.name().into(), id, right));
+        }
+        if !self.relied.is_empty() {
+            engine.coordinator.catch_up(&scope.user).await?;
+        }
+        Ok(())
+    }
+
     pub async fn commit(self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        if self.changes_rights {
+            engine.system.history.save_audit().await?;
+        }
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;
+            if let Some(pinned) = self.work.pinned() {
+                model::interrupt::caught(|| self.relied.check(pinned, &engine.catalog().latest()))??;
+            }
         }
         let tell = self.teller();
+        if let Some(append) = self.append {
+            Box::pin(append.commit()).await?;
+        }
         self.work.commit(scope).await.map_err(tell)
     }
 

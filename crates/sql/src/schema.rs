@@ -31,6 +31,11 @@ pub trait Schema {
 
     fn views(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_>;
 
+    /// As `views`, with other sessions' temporary ones.
+    fn views_of_all_sessions(&self) -> Box<dyn Iterator<Item = Arc<View>> + '_> {
+        self.views()
+    }
+
     fn table(&self, name: &FullName) -> Option<Arc<Table>> {
         self.tables().find(|table| table.is_called(name))
     }
@@ -94,6 +99,11 @@ pub trait Schema {
 
     /// False while a node's build lacks the functions and aggregates that came with `ClusterVersion::V9`.
     fn has_functions_of_version_9(&self) -> bool {
+        true
+    }
+
+    /// False while a node's build could not store `Returns::RowsOfSource`.
+    fn follows_returned_rows(&self) -> bool {
         true
     }
 
@@ -172,6 +182,11 @@ pub trait Schema {
     /// Whether the definitions and the rows come from a backup, and so were accepted once.
     fn is_being_restored(&self) -> bool {
         false
+    }
+
+    /// Whether the restore that is under way has made this table or view.
+    fn is_restored(&self, _name: &FullName) -> bool {
+        self.is_being_restored()
     }
 
     /// The rows of `shardline.objects(first, count)`, which only a node has.

@@ -132,7 +132,7 @@ pub async fn bind(
                 }
                 audit::VIEW => {
                     let request = Request { viewer, wanted: of_audit.clone(), with_profiles: false, limit_bytes };
-                    heard.audit = peers.audit(&nodes, request, version).await?;
+                    heard.audit = peers.audit(&view.snapshot, view.down(), request).await?;
                 }
                 "history" => {
                     let (nodes, request) = asking_for(&of_history);
@@ -222,6 +222,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V9
     }
 
+    fn follows_returned_rows(&self) -> bool {
+        self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V10
+    }
+
     fn has_bitwise_aggregates(&self) -> bool {
         self.facts.view.snapshot.cluster_version() >= model::ClusterVersion::V7
     }
@@ -295,6 +299,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.is_staged()
     }
 
+    fn is_restored(&self, name: &FullName) -> bool {
+        self.facts.view.snapshot.has_staged_relation(name)
+    }
+
     fn has_schema(&self, name: &str) -> bool {
         self.facts.view.snapshot.has_schema(name)
     }
@@ -339,6 +347,10 @@ impl Schema for Visible<'_> {
 
     fn view_by_id(&self, id: TableId) -> Option<Arc<model::View>> {
         self.facts.view.snapshot.view_by_id(id)
+    }
+
+    fn views_of_all_sessions(&self) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {
+        Box::new(self.facts.view.snapshot.views_of_all_sessions())
     }
 
     fn views_referring(&self, references: BTreeSet<Reference>) -> Box<dyn Iterator<Item = Arc<model::View>> + '_> {

@@ -165,7 +165,8 @@ impl Connection {
                 (Vec::new(), self.prepared.statements.get(name).and_then(|named| named.columns.clone()))
             }
             [statement] => {
-                let described = self.wire.while_connected(self.session.describe(statement, &declared)).await?;
+                // Its error fails the transaction only when it is reported, after the statements that were put off have run.
+                let described = self.wire.while_connected(self.session.inspect(statement, &declared)).await?;
                 (described.parameters, described.columns.filter(|_| statement.copy_to().is_none()))
             }
             _ => {
@@ -449,7 +450,9 @@ pub(super) fn changes_answers(statement: &Parsed) -> bool {
             SessionCommand::Set { name, .. }
             | SessionCommand::SetConfig { name, .. }
             | SessionCommand::Reset { name: Some(name) },
-        ) => name.eq_ignore_ascii_case("search_path"),
+        ) => ["search_path", "role", "session_authorization", "row_security"]
+            .iter()
+            .any(|it| name.eq_ignore_ascii_case(it)),
         Some(SessionCommand::Reset { name: None } | SessionCommand::Execute { .. }) => true,
         _ => statement.writes(),
     }

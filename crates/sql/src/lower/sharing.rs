@@ -65,8 +65,13 @@ impl Builder {
 
     /// Whether `plan` has a volatile function, be it in a shared result.
     pub fn draws(&self, plan: &Logical) -> bool {
+        tree::is_volatile(plan) || self.draws_once(plan)
+    }
+
+    /// Whether `plan` reads a volatile shared result, which is the same for all outer rows.
+    pub fn draws_once(&self, plan: &Logical) -> bool {
         let mut read = self.shared.iter().zip(readers_of(&self.shared, plan));
-        tree::is_volatile(plan) || read.any(|(it, readers)| readers > 0 && tree::is_volatile(&it.plan))
+        read.any(|(it, readers)| readers > 0 && tree::is_volatile(&it.plan))
     }
 
     /// The index that the next shared result will have.
@@ -226,6 +231,7 @@ pub fn correlated_recursion() -> Error {
 pub fn is_cheap(plan: &Logical) -> bool {
     match plan {
         Logical::Filter { input, .. } | Logical::Map { input, .. } => is_cheap(input),
+        Logical::Limit { input, .. } if plan.is_barrier() => is_cheap(input),
         other => other.inputs().is_empty(),
     }
 }
@@ -239,7 +245,7 @@ pub struct Call {
 
 /// A condition that is always true and reads `arguments`. Under it, a call counts as reading those outer columns, and
 /// follows when they are renamed.
-fn passing(arguments: &[Column]) -> Option<Expr> {
+pub fn passing(arguments: &[Column]) -> Option<Expr> {
     let mentions = arguments.iter().map(|&column| tree::is_null(column.into()));
     let args: Vec<_> = [Expr::TRUE].into_iter().chain(mentions).collect();
     (!arguments.is_empty()).then(|| Expr::call(Function::Or, args, Type::Boolean))
@@ -253,7 +259,7 @@ fn is_repeatable(plan: &Logical) -> bool {
         !matches!(call.function, Aggregate::StringAgg | Aggregate::CoMoments) && call.args.iter().all(is_exact)
     };
     let own = match plan {
-        Logical::Limit { .. } | Logical::Window { .. } => false,
+        Logical::Limit { .. } | Logical::Window { .. } => plan.is_barrier(),
         Logical::Aggregate { keys, calls, .. } => keys.iter().all(is_exact) && calls.iter().all(is_orderless),
         _ => true,
     };

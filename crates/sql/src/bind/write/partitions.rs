@@ -34,7 +34,7 @@ impl WriteBinder<'_, '_> {
             Ok(self.written_partition.insert(partition).parent.clone())
         })?;
         // Even a write that fails tells of the keys that the table has.
-        self.queries.reads.tables.extend(table.properties.enforced_keys().next().map(|_| table.id));
+        self.queries.reads.premises.tables.extend(table.properties.enforced_keys().next().map(|_| table.id));
         Ok(table)
     }
 
@@ -70,6 +70,7 @@ impl WriteBinder<'_, '_> {
             self.queries.note_if_incomplete(&target.table);
             return Ok((target, scan));
         };
+        self.written_partition.iter().for_each(|partition| self.resolver().need_to_choose_by_bound(partition));
         let is_within = self.queries.is_within(&target.table, Some(&bound), &target.row)?;
         Ok((target, tree::filter(scan, [is_within])))
     }

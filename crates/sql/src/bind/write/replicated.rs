@@ -84,7 +84,16 @@ impl WriteBinder<'_, '_> {
         let given = Given { plan: Logical::Input { columns }, values, order: Vec::new() };
         let (steps, query) = self.numbered_rows(&table, given)?;
         let (tag, keys, returning) = ("INSERT", KeyUse::Adds, Vec::new());
-        Ok(Statement::Write(Box::new(Write { tag, table, steps, query, keys, returning, rounds: None })))
+        Ok(Statement::Write(Box::new(Write {
+            tag,
+            table,
+            steps,
+            query,
+            keys,
+            returning,
+            rounds: None,
+            if_several_rows: None,
+        })))
     }
 
     fn read_changes(&mut self, table: &Table, positions: &[usize], changes: &ReplicatedChanges) -> Result<Changes> {
@@ -130,6 +139,12 @@ impl WriteBinder<'_, '_> {
         let exact = |value: Expr| match value.ty().scalar() {
             Type::LongNumeric | Type::Real | Type::Double | Type::Interval | Type::Json | Type::Jsonb => {
                 self.queries.cast(value, Type::Text, Coercion::Explicit)
+            }
+            Type::Bpchar if value.ty().is_array() => self.queries.cast(value, Type::Text, Coercion::Explicit),
+            // A cast would drop its trailing spaces.
+            Type::Bpchar => {
+                let text = self.queries.call("concat", vec![value.clone()])?;
+                Ok(tree::choose(tree::is_null(value), tree::null(Type::Text), text))
             }
             _ => Ok(value),
         };
