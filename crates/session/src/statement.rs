@@ -45,14 +45,14 @@ impl Request {
     ) -> Result<Description> {
         // A statement that is refused here is never executed.
         let note = |error: &Error| self.engine.system.history.note_refusal(&self.caller, parsed, error);
-        self.description(transaction, parsed, declared).await.inspect_err(note)
+        self.description(transaction, parsed, parameters).await.inspect_err(note)
     }
 
     async fn description(
         &self,
         transaction: &UserTransaction,
         parsed: &Parsed,
-        declared: &[Option<Type>],
+        parameters: Parameters<'_>,
     ) -> Result<Description> {
         let Self { engine, caller, .. } = self;
         let view = transaction.work.peek(&engine.coordinator).await?;
