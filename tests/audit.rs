@@ -109,3 +109,17 @@ async fn rights_change_only_once_the_record_is_synced() {
     assert_eq!(admin.rows("SELECT rolname FROM pg_roles WHERE rolname LIKE '%recorded'").await, ["recorded"]);
     assert_eq!(admin.rows(RIGHTS).await, ["CREATE ROLE unrecorded", "CREATE ROLE recorded"]);
 }
+
+#[tokio::test]
+async fn the_record_outlasts_a_node_that_is_drained() {
+    let cluster = Cluster::start(4).await;
+    let admin = cluster.connect(1).await;
+    cluster.connect(4).await.run("CREATE ROLE early").await;
+    admin.run("DRAIN NODE 'n4'").await;
+    let state = "SELECT state FROM shardline.nodes WHERE node = 'n4'";
+    eventually("it is drained", async || admin.rows(state).await == ["drained"]).await;
+    cluster.kill([4]).await;
+    eventually("it is forgotten", async || admin.rows(state).await.is_empty()).await;
+    let is_told = admin.simple_query(RIGHTS).await.is_err() || !admin.rows(RIGHTS).await.is_empty();
+    crate::known_bug::shows("the audit record has every change of rights, or says what it lacks", is_told);
+}

@@ -93,6 +93,8 @@ async fn an_admin_with_a_name_from_before_the_limit_can_be_dropped() {
     let secret = server::Secret::new(secret.trim_ascii(), false).unwrap();
     server::appoint_admin(cluster.node(1).listen.parse().unwrap(), Some(secret.into()), &name, "pw").await.unwrap();
     let admin = cluster.connect(1).await;
+    let recorded = admin.row("SELECT query FROM shardline.audit WHERE kind = 'rights'").await;
+    assert_eq!(recorded, format!("shardline admin --user {name}"));
     admin.run(&format!("ALTER USER {name} NOSUPERUSER; DROP USER {name}")).await;
     assert_eq!(admin.row("SELECT count(*) FROM shardline.users").await, "1");
 }

@@ -151,6 +151,20 @@ async fn no_counter_that_the_reader_can_see_tells_of_a_hidden_row() {
     assert_eq!(ann.row("SELECT count(*) FROM shardline.advice").await, "0");
 }
 
+/// Only an admin sees the attempts, but the reader can time them.
+#[tokio::test]
+async fn the_work_of_a_statement_does_not_depend_on_hidden_rows() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run(PAY).await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    for guess in [73455, 73456] {
+        ann.run(&format!("SELECT count(*) FROM mine WHERE 1 / (salary - {guess}) < 1")).await;
+    }
+    let kinds = admin.row("SELECT count(DISTINCT attempts) FROM shardline.queries WHERE username = 'ann'").await;
+    crate::known_bug::shows("a statement takes as long whatever the hidden rows are", kinds == "1");
+}
+
 #[tokio::test]
 async fn the_second_attempt_still_filters_at_the_scan() {
     let cluster = Cluster::start(2).await;

@@ -196,3 +196,14 @@ async fn a_backup_holds_roles_owners_and_grants() {
     assert_eq!([ann.row("SELECT * FROM total").await, ann.state("SELECT * FROM pay").await], ["30", "42501"]);
     new.connect(1).await;
 }
+
+#[tokio::test]
+async fn drop_owned_revokes_the_grants_on_locations() {
+    let (cluster, dir) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let (admin, ann) = with_roles(&cluster).await;
+    let path = dir.path().display();
+    admin.run(&format!("CREATE LOCATION lake URL '{path}'; GRANT ALL ON LOCATION lake TO ann")).await;
+    ann.run(&format!("COPY (SELECT 1 AS a) TO '{path}/before'")).await;
+    admin.run("DROP OWNED BY ann").await;
+    assert_eq!(ann.state(&format!("COPY (SELECT 1 AS a) TO '{path}/after'")).await, "42501");
+}

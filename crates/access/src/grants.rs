@@ -58,6 +58,10 @@ pub fn changes(
         AclCommand::DropOwned { roles, .. } => (roles, None),
         _ => return Ok(changes),
     };
+    // Only an admin can grant or revoke those.
+    if heir.is_none() && identity.actor.is_admin() {
+        changes.extend(crate::locations::revoking_all(snapshot, &identity.standing_for(roles)?).map(|it| (None, it)));
+    }
     if snapshot.cluster_version() >= model::ClusterVersion::V8 && !snapshot.is_staged() {
         changes.extend(identity.standing_for(roles)?.into_iter().map(|role| (None, Change::Disown { role, heir })));
     }

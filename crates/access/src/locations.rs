@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use catalog::{LocationAlteration, LocationChange, Snapshot, no_such_user};
+use catalog::{Change, LocationAlteration, LocationChange, Snapshot, no_such_user};
 use model::{
     Error, Result, SqlState,
     files::{Access, DeclaredLocation, Grant},
-    role::Actor,
+    role::{Actor, RoleId},
 };
 use sql::LocationCommand;
 
@@ -43,6 +43,17 @@ pub fn change(command: LocationCommand, snapshot: &Snapshot) -> Result<(&'static
         }
     };
     Ok((tag, Some(LocationChange::Alter { url: snapshot.location(&name)?.url.clone(), name, alteration })))
+}
+
+/// For DROP OWNED.
+pub(crate) fn revoking_all(snapshot: &Snapshot, roles: &[RoleId]) -> impl Iterator<Item = Change> {
+    snapshot.locations().iter().filter_map(move |location| {
+        let is_theirs = |grant: &&Grant| grant.user.is_some_and(|id| roles.contains(&id));
+        let grants =
+            Some(Vec::from_iter(location.grants.iter().filter(is_theirs).copied())).filter(|it| !it.is_empty())?;
+        let (name, url, alteration) = (location.name.clone(), location.url.clone(), LocationAlteration::Revoke(grants));
+        Some(Change::Location(Box::new(LocationChange::Alter { name, url, alteration })))
+    })
 }
 
 /// The narrowest location of `snapshot` that holds all of `paths`, and that the user may use so. Grants go by `latest`, as

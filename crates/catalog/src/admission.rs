@@ -265,6 +265,12 @@ impl Host {
             Knock::Who => self.node.id,
             Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.node.id)?,
             Knock::Appoint(user) => {
+                // The first is part of setting the cluster up.
+                if let Some(witness) =
+                    self.witness.get().filter(|_| self.node.follower.latest().users().next().is_some())
+                {
+                    witness(user.name.clone()).await?;
+                }
                 self.node.client.ask::<u64>(Request::Propose(Command::Appoint(user))).await.map(|_| self.node.id)?
             }
             Knock::Greet { badge, .. } if badge.cluster != self.node.cluster => {

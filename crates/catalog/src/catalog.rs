@@ -123,6 +123,11 @@ impl Catalog {
         self.host.repeat_notice().await
     }
 
+    /// Only the first call counts.
+    pub fn witness_appointments(&self, witness: crate::host::Witness) {
+        self.host.witness.get_or_init(|| witness);
+    }
+
     pub fn me(&self) -> NodeId {
         self.node.id
     }

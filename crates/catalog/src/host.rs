@@ -1,4 +1,8 @@
-use std::{convert::Infallible, future::pending, sync::Arc};
+use std::{
+    convert::Infallible,
+    future::pending,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use catalog_copy::{
@@ -34,7 +38,11 @@ pub struct Host {
     pub found_voter_files: bool,
     /// Has one permit, for saving the identity of a running node.
     pub identity_turn: Semaphore,
+    pub witness: OnceLock<Witness>,
 }
+
+/// It is given the name of an admin whom a holder of the secret appoints. If it fails, the appointment does.
+pub type Witness = Box<dyn Fn(String) -> futures::future::BoxFuture<'static, Result<()>> + Send + Sync>;
 
 impl Host {
     pub async fn serve_call(&self, from: NodeId, channel: Channel) -> Result<()> {

@@ -59,6 +59,7 @@ impl Host {
             is_alone: matches!(start, Start::Alone),
             found_voter_files: catalog_voter::has_files(&dir)?,
             identity_turn: Semaphore::new(1),
+            witness: Default::default(),
         });
         let memo = node.memos.read()?;
         node.transport.fence(node.id, memo.incarnation);

@@ -54,6 +54,12 @@ impl Event {
         Self { at_micros: now_micros(), kind: "login".into(), user: user.into(), address, error, ..Self::default() }
     }
 
+    /// It has no user, since it takes only the cluster's secret.
+    pub fn of_appointment(name: &str) -> Self {
+        let text = Some(format!("shardline admin --user {name}"));
+        Self { at_micros: now_micros(), kind: RIGHTS.into(), text, ..Self::default() }
+    }
+
     /// None unless it belongs in the record. A change of rights is never cut, or a comment could hide it: a long one takes
     /// several rows.
     pub fn of_statement(parsed: &Parsed, user: &str, at_micros: i64, error: Option<String>) -> Vec<Self> {

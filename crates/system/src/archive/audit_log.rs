@@ -59,6 +59,15 @@ impl Queue {
 impl AuditLog {
     /// Until then it keeps nothing.
     pub fn start(self: &Arc<Self>, dir: PathBuf, catalog: Catalog) {
+        let log = Arc::downgrade(self);
+        catalog.witness_appointments(Box::new(move |name| {
+            let log = log.upgrade();
+            Box::pin(async move {
+                let Some(log) = log else { return Ok(()) };
+                log.add([Event::of_appointment(&name)]);
+                log.save_rights().await
+            })
+        }));
         self.place.get_or_init(|| (dir, catalog));
         let this = self.clone();
         memory::spawn(TheNode, async move {

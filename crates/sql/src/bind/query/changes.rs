@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use model::{
     Error, Expr, Result, SqlState, Value, Version,
-    logical::{Logical, Source},
+    logical::Logical,
     plan::{ChangedRows, Changes},
 };
 
-use super::{QueryBinder, fail, scope::Field};
+use super::{QueryBinder, fail, open::Purpose, scope::Field};
 
 impl QueryBinder<'_> {
     /// The arguments are a table, a bookmark, and perhaps a later one in place of the statement's snapshot.
@@ -18,8 +18,6 @@ impl QueryBinder<'_> {
             return fail(SqlState::UNDEFINED_FUNCTION, format!("{function} takes a table, and one or two bookmarks"));
         }
         let mut table = self.resolver.stored_relation(&self.name_given(&function, &args[..1])?)?;
-        self.resolver.need(&table, model::acl::Privileges::SELECT);
-        self.resolver.check_unrestricted(&table, "reading the changes of")?;
         // The rows may be older than the constraints.
         Arc::make_mut(&mut table).columns.iter_mut().for_each(|column| column.not_null = false);
         let now = || self.schema.version().ok_or_else(|| Error::unsupported(format!("{function} here")));
@@ -27,17 +25,8 @@ impl QueryBinder<'_> {
         if through < after {
             return fail(SqlState::INVALID_PARAMETER_VALUE, "the second bookmark is older than the first");
         }
-        let (mut columns, mut fields) = (Vec::new(), Vec::new());
-        for (position, own) in table.visible() {
-            let column = self.builder.names.column(format!("{label}.{}", own.name), own.ty);
-            columns.push((position, column));
-            fields.push(Field { name: own.name.clone(), column });
-        }
-        self.note_declared(fields.iter().map(|field| field.column));
-        self.note_collations(&table, &columns);
         let rows = if are_deleted { ChangedRows::Deleted } else { ChangedRows::Added };
-        let source = Source::Changes(table, Changes { after, through, rows, most_rows: None });
-        Ok((Logical::Scan { source, alias: label.into(), columns }, fields))
+        self.open(table, label, Purpose::Changes(Changes { after, through, rows, most_rows: None }))
     }
 
     fn bookmark(&self, name: &Expr) -> Result<Version> {

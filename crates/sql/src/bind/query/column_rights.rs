@@ -14,7 +14,6 @@ use super::{QueryBinder, scope::Field};
 use crate::{
     bind::resolve::Named,
     lower::tree,
-    parse::Name,
     rights::{Extent, Need, Secured},
 };
 
@@ -95,7 +94,7 @@ impl QueryBinder<'_> {
 
 /// What stands for a column that the role may not read. Naming it adds a need that is not met, and the planner drops what
 /// nothing reads. So it is computed only if some syntax has used it unnoted, which must then give no answer.
-pub fn withheld(ty: Type, relation: &Name) -> Expr {
-    let refusal = format!("permission denied for table {}", relation.name);
+pub fn withheld(ty: Type, relation: &str) -> Expr {
+    let refusal = format!("permission denied for table {relation}");
     expression::checked(tree::null(ty), Constraint::Policy, vec![(Expr::FALSE, refusal)])
 }

@@ -13,6 +13,7 @@ use super::{
     fail,
     function::{arguments, built_in},
     json::RECORD_FUNCTIONS,
+    open::Purpose,
     refuse,
     row_order::RowOrder,
     scope::{Clause, Field, Scope},
@@ -155,19 +156,8 @@ impl QueryBinder<'_> {
             .map(|it| it.1.columns.clone());
         let mut relation = match named {
             Named::Table(table) => {
-                let fields = fields_for(&table.columns).into_iter().enumerate();
-                let fields = fields.filter(|(at, _)| !table.properties.hidden.contains(at));
-                let (columns, fields): (Vec<_>, Vec<_>) = fields.map(|(at, field)| ((at, field.column), field)).unzip();
-                self.note_declared(fields.iter().map(|field| field.column));
-                self.note_scan(&table, &columns);
                 self.note_if_incomplete(&table);
-                self.note_collations(&table, &columns);
-                let (scanned, others): (Vec<_>, Vec<_>) =
-                    columns.into_iter().partition(|it| self.may_scan(&need, it.0));
-                let mut plan = self.visible_rows(table, label.clone(), scanned)?;
-                if !others.is_empty() {
-                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, withheld(own.ty, name))).collect());
-                }
+                let (plan, fields) = self.open(table, &label, Purpose::Present(&need, &source.columns))?;
                 self.labelled(plan, fields, label, alias)?
             }
             Named::System(mut table) => {
@@ -193,7 +183,7 @@ impl QueryBinder<'_> {
                 // A partition's columns may have been renamed since this text was written.
                 izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
                 for (_, (_, value)) in rows.outputs.iter_mut().enumerate().filter(|it| !self.may_scan(&need, it.0)) {
-                    *value = withheld(value.ty(), name);
+                    *value = withheld(value.ty(), &name.name);
                 }
                 self.relation(rows, &name.name, alias)?
             }

@@ -30,6 +30,7 @@ mod marks;
 mod naming;
 mod newer;
 mod one_relation;
+mod open;
 mod ordered_set;
 mod origins;
 mod output;

@@ -9,8 +9,9 @@ use sqlparser::ast;
 use super::{
     QueryBinder, fail,
     from::Relation,
+    open::Purpose,
     refuse,
-    scope::{Clause, Field, Scope},
+    scope::{Clause, Scope},
 };
 use crate::{
     bind::resolve::{Named, Then},
@@ -40,15 +41,7 @@ impl QueryBinder<'_> {
         self.resolver.check_policies_apply(&then)?;
         let table = Arc::new(then.as_read());
         let label = alias.as_ref().map_or_else(|| name.name.clone(), |alias| identifier(&alias.name));
-        let (mut columns, mut fields) = (Vec::new(), Vec::new());
-        for (position, own) in table.visible() {
-            let column = self.builder.names.column(format!("{label}.{}", own.name), own.ty);
-            columns.push((position, column));
-            fields.push(Field { name: own.name.clone(), column });
-        }
-        self.note_declared(fields.iter().map(|field| field.column));
-        self.note_collations(&table, &columns);
-        let plan = self.visible_rows(table.clone(), label.clone(), columns)?;
+        let (plan, fields) = self.open(table.clone(), &label, Purpose::Past)?;
         let mut relation = self.labelled(plan, fields, label, alias)?;
         relation.scope.tables[0].schema = alias.is_none().then(|| table.schema.clone());
         Ok(relation)

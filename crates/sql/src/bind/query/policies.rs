@@ -2,12 +2,7 @@
 
 use std::sync::Arc;
 
-use model::{
-    Column, Error, Expr, Result, SqlState, Table, View,
-    acl::Privileges,
-    logical::{Logical, Source},
-    role::denied,
-};
+use model::{Column, Error, Expr, Result, SqlState, Table, View, acl::Privileges, logical::Logical, role::denied};
 
 use super::{QueryBinder, constants::Text, fail};
 use crate::{
@@ -17,21 +12,6 @@ use crate::{
 };
 
 impl QueryBinder<'_> {
-    /// The rows that the role may see. Each of `columns` comes with its position in the table.
-    pub fn visible_rows(&mut self, table: Arc<Table>, alias: String, columns: Vec<(usize, Column)>) -> Result<Logical> {
-        if !self.reads_rows() || !self.resolver.is_policed(&table) {
-            return Ok(Logical::Scan { source: Source::Table(table), alias, columns });
-        }
-        let row = self.row_of(&table, &alias);
-        let mut is_visible = self.policies_allow(&table, &row, Privileges::SELECT, false)?;
-        if self.is_locked(&alias) {
-            is_visible = Expr::all([is_visible, self.policies_allow(&table, &row, Privileges::UPDATE, false)?]);
-        }
-        let scanned = table.visible().map(|(at, _)| (at, row[at])).collect();
-        let scan = Logical::Scan { source: Source::Table(table), alias, columns: scanned };
-        self.masked(scan, is_visible, columns.into_iter().map(|(at, own)| (own, row[at])).collect())
-    }
-
     /// Whether the policies for a kind of statement let the role have `row`. For a new row, WITH CHECK counts.
     pub fn policies_allow(&mut self, table: &Table, row: &[Column], command: Privileges, is_new: bool) -> Result<Expr> {
         if self.environment.refuses_policies {
@@ -109,7 +89,7 @@ impl QueryBinder<'_> {
     }
 
     /// False while a view is only defined or described.
-    fn reads_rows(&self) -> bool {
+    pub fn reads_rows(&self) -> bool {
         self.resolver.defined_view.is_none() && self.notes.respellings.is_none() && !self.is_outlining
     }
 }
