@@ -320,3 +320,18 @@ async fn an_upgrade_survives_a_kill_or_a_loss_of_power_at_every_step() {
     };
     stream::iter(distinct.into_values()).for_each_concurrent(AT_ONCE, recover).await;
 }
+
+#[tokio::test]
+async fn an_upgrade_leaves_no_key_of_a_location_readable() {
+    let cluster = saved_cluster(&Path::new(RELEASES).join("2c573293/stopped.tar.xz"));
+    let has_keys = || {
+        let holds_one = |bytes: &Vec<u8>| bytes.windows(17).any(|it| it == b"secret_access_key");
+        files_in(cluster.dir()).values().any(holds_one)
+    };
+    assert!(has_keys());
+    cluster.launcher("up").await;
+    cluster.until_logged(1, &format!("the cluster is at version {}", ClusterVersion::NEWEST)).await;
+    cluster.connect(1).await.run("ALTER LOCATION bucket (access_key_id 'new', secret_access_key 'new')").await;
+    cluster.launcher("down").await;
+    crate::known_bug::shows("keys that an old release stored leave the disk", !has_keys());
+}

@@ -125,12 +125,15 @@ async fn no_cast_or_operator_tells_of_a_hidden_row() {
     none_tells_of_a_hidden_row(casts_and_arithmetic()).await;
 }
 
+/// A runtime filter may drop the row that `mine` hides before any condition sees it. None can drop the one that `open` hides.
 const PAY: &str = "CREATE TABLE pay AS SELECT n AS id, n % 50 + 1 AS team, n AS salary, date '2020-01-01' AS until
         FROM generate_series(1, 20000) n;
     CREATE TABLE leads AS SELECT n AS team, n AS floor, 'ann' AS person FROM generate_series(1, 30000) n DISTRIBUTED BY (floor);
     INSERT INTO pay VALUES (0, 0, 73456, 'infinity'); ANALYZE;
     CREATE VIEW mine AS SELECT pay.* FROM pay JOIN leads USING (team) WHERE person = 'ann';
-    CREATE USER ann PASSWORD 'pw'; GRANT SELECT ON mine TO ann";
+    CREATE TABLE closed AS SELECT 0 AS team;
+    CREATE VIEW open AS SELECT * FROM pay WHERE NOT EXISTS (SELECT FROM closed WHERE team = pay.team);
+    CREATE USER ann PASSWORD 'pw'; GRANT SELECT ON mine, open TO ann";
 
 #[tokio::test]
 async fn no_counter_that_the_reader_can_see_tells_of_a_hidden_row() {
@@ -144,7 +147,7 @@ async fn no_counter_that_the_reader_can_see_tells_of_a_hidden_row() {
         Vec::from_iter(page.lines().filter(is_of_work).map(String::from))
     };
     let before = counters().await;
-    assert_eq!(ann.row("SELECT count(*) FROM mine WHERE 1 / id >= 0").await, "20000");
+    assert_eq!(ann.row("SELECT count(*) FROM open WHERE 1 / id >= 0").await, "20000");
     assert_eq!((counters().await, before.len()), (before, 3));
     assert_eq!(admin.row("SELECT attempts FROM shardline.queries WHERE username = 'ann'").await, "2");
     ann.run("SELECT count(*) FROM mine a JOIN mine b ON a.salary = b.team").await;
@@ -159,7 +162,7 @@ async fn the_work_of_a_statement_does_not_depend_on_hidden_rows() {
     admin.run(PAY).await;
     let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
     for guess in [73455, 73456] {
-        ann.run(&format!("SELECT count(*) FROM mine WHERE 1 / (salary - {guess}) < 1")).await;
+        ann.run(&format!("SELECT count(*) FROM open WHERE 1 / (salary - {guess}) < 1")).await;
     }
     let kinds = admin.row("SELECT count(DISTINCT attempts) FROM shardline.queries WHERE username = 'ann'").await;
     crate::known_bug::shows("a statement takes as long whatever the hidden rows are", kinds == "1");
@@ -182,7 +185,8 @@ async fn a_cast_that_overflows_fails_only_for_a_row_that_gets_to_it() {
     let cluster = Cluster::start(1).await;
     let admin = cluster.connect(1).await;
     admin.run(PAY).await;
-    let query = "SELECT count(*) FROM pay JOIN leads USING (team) WHERE salary::numeric(6, 2) > 50";
+    // A comparison with a constant could be decided by a file's bounds, without the cast.
+    let query = "SELECT count(*) FROM pay JOIN leads USING (team) WHERE salary::numeric(6, 2) > id / 2 + 25";
     admin.run("DELETE FROM pay WHERE id > 100").await;
     assert_eq!(admin.row(query).await, "50");
     admin.run("INSERT INTO leads VALUES (0, 0, 'ann')").await;

@@ -336,3 +336,17 @@ async fn a_restore_fails_if_a_role_that_it_names_is_dropped_first() {
         assert_eq!(admin.state("COMMIT").await, "40001", "{naming}");
     }
 }
+
+#[tokio::test]
+async fn a_revoke_holds_for_a_commit_by_sync() {
+    let cluster = Cluster::start(1).await;
+    let (admin, _) = with_roles(&cluster).await;
+    admin.run("GRANT DELETE ON hr.pay TO ann").await;
+    let mut ann = crate::raw_client::RawClient::connect_with(&cluster, "role\0ann\0").await;
+    ann.send_together(&[b"P\0DELETE FROM hr.pay\0\0\0", b"B\0\0\0\0\0\0\0\0", b"E\0\0\0\0\0", b"H"]).await;
+    for expected in *b"12C" {
+        assert_eq!(ann.reply().await.unwrap().0, expected);
+    }
+    admin.run("REVOKE DELETE ON hr.pay FROM ann").await;
+    assert_eq!(ann.ask(&[b"S"]).await, "E:42501 Z:I");
+}

@@ -341,6 +341,12 @@ impl Session {
         self.transaction.work.is_interactive |= self.transaction.work.is_writing();
     }
 
+    /// As `note_acknowledged`, if the client has yet to ask for the commit.
+    pub fn note_flushed(&mut self) {
+        self.note_acknowledged();
+        self.transaction.commits_later |= self.transaction.work.is_writing();
+    }
+
     /// Whether `end_batch` would commit a write.
     pub fn batch_writes(&self) -> bool {
         matches!(self.block, Block::Batch) && self.transaction.work.is_writing()

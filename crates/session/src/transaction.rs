@@ -14,6 +14,8 @@ pub struct UserTransaction {
     /// The most that its statements have needed.
     right: Option<Right>,
     pub relied: access::Relied,
+    /// Its client asks for the commit apart from the last statement, and so perhaps after somebody's REVOKE.
+    pub commits_later: bool,
     /// It has a statement that changes rights, which the audit record must have before anybody hears of the commit.
     pub changes_rights: bool,
     /// It has changed a table of which its role may not read every row.
@@ -33,6 +35,7 @@ impl UserTransaction {
             listing: None,
             right: None,
             relied: Default::default(),
+            commits_later: false,
             changes_rights: false,
             has_written_blindly: false,
             is_one_statement: false,
@@ -77,9 +80,8 @@ impl UserTransaction {
         Ok(())
     }
 
-    /// Before a commit that its client has asked for after the last statement, and so perhaps after somebody's REVOKE.
     /// The catalog checks the user's own rights, and `commit` the privileges, for which this node must be up to date.
-    pub async fn hear_of_revokes(&mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+    async fn hear_of_revokes(&mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
         let Some(right) = self.right.filter(|_| self.work.is_writing()) else { return Ok(()) };
         let latest = engine.catalog().latest();
         if let Some(id) = login.user_id().filter(|_| latest.cluster_version() >= ClusterVersion::V10) {
@@ -91,7 +93,10 @@ impl UserTransaction {
         Ok(())
     }
 
-    pub async fn commit(self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+    pub async fn commit(mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        if self.commits_later {
+            Box::pin(self.hear_of_revokes(engine, login, scope)).await?;
+        }
         if self.changes_rights {
             engine.system.history.save_audit().await?;
         }

@@ -237,7 +237,7 @@ impl Connection {
 
     /// Lets the client see the replies so far, although their transaction may still be open.
     pub(super) async fn flush_early(&mut self) -> Result<()> {
-        self.session.note_acknowledged();
+        self.session.note_flushed();
         self.wire.flush().await
     }
 

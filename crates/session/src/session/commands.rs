@@ -138,10 +138,8 @@ impl Session {
             }
             SessionCommand::Commit if self.transaction_status() != TransactionStatus::Failed => {
                 self.block = Block::Statement;
-                let scope = self.scope();
-                let heard = Box::pin(self.transaction.hear_of_revokes(&self.engine, &self.login, &scope)).await;
-                heard.inspect_err(|_| self.fail())?;
-                self.end_statement(&scope).await?;
+                self.transaction.commits_later = true;
+                self.end_statement(&self.scope()).await?;
                 "COMMIT"
             }
             SessionCommand::Commit | SessionCommand::Rollback => {
