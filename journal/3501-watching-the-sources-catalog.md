@@ -35,6 +35,8 @@ Any other new partition is asked for rows that are no younger than its ATTACH.
 The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
 That can stop a subscription for nothing: if an empty table is attached, and its first row is written and changed before the next look. A stop can be skipped, and a missed row cannot be seen.
 
+A partition's own TRUNCATE is not sent either. It gives a new file, as VACUUM FULL does, but leaves `reltuples` at -1. After an ANALYZE, the first row tells: it is younger than the file.
+
 ### Ending the stop
 
 The stop is written into the baseline, since its traces can vanish: the partition is dropped again, and our rows are still wrong.
@@ -47,6 +49,6 @@ The stop is written into the baseline, since its traces can vanish: the partitio
 
 ## Not noticed
 
-- The TRUNCATE of one partition of a published root. It looks like VACUUM FULL, or like the TRUNCATE of the root that is still to come in the stream.
+- A TRUNCATE that names every partition of a published root. It looks like the TRUNCATE of the root that is still to come in the stream.
 - A `USING` that comes with a new type is left to the admin, who must give the same one here.
 - Changes of the publication itself, which are the admin's choice.

@@ -41,6 +41,8 @@ async fn rows_that_change_unsent_stop_it_after_the_earlier_transactions_until_th
         ),
         ("ALTER TABLE t ALTER b TYPE int USING b * 2", "was rewritten"),
         (&format!("{ATTACH}; COMMIT; UPDATE t SET a = 1"), "was attached"),
+        ("TRUNCATE t1", "was truncated"),
+        ("TRUNCATE t2; INSERT INTO t VALUES (10); ANALYZE t2", "was truncated"),
     ] {
         pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
         pair.theirs.run("TRUNCATE marks; INSERT INTO marks VALUES (1)").await;
@@ -117,14 +119,26 @@ async fn changes_of_the_catalog_that_leave_the_rows_alone_do_not_stop_it() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
-async fn a_partition_that_is_truncated_alone_is_noticed() {
+async fn a_publication_without_truncates_lets_partitions_go() {
     let pair = following().await;
-    pair.theirs.run("TRUNCATE t1; INSERT INTO marks VALUES (1)").await;
+    pair.theirs.run("ALTER PUBLICATION root SET (publish = 'insert, update, delete')").await;
+    for removal in ["TRUNCATE t1", "DROP TABLE t2"] {
+        pair.theirs.run(&format!("{removal}; INSERT INTO marks VALUES (1)")).await;
+        pair.agree_on("SELECT * FROM marks").await;
+    }
+    assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "19");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_truncate_that_names_every_partition_is_noticed() {
+    let pair = following().await;
+    pair.theirs.run("TRUNCATE t1, t2; INSERT INTO marks VALUES (1)").await;
     let has_stopped = async || pair.shown("state").await == "stopped";
     eventually("it goes on or stops", async || has_stopped().await || pair.ours.rows("TABLE marks").await == ["1"])
         .await;
-    let held = has_stopped().await || pair.ours.row("SELECT count(*) FROM t").await == "10";
-    known_bug::shows("a subscription notices the TRUNCATE of one partition of a published root", held);
+    let held = has_stopped().await || pair.ours.row("SELECT count(*) FROM t").await == "0";
+    known_bug::shows("a subscription notices a TRUNCATE that names all partitions of a published root", held);
 }
 
 #[tokio::test]

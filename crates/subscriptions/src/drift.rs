@@ -12,7 +12,7 @@ use model::{Error, Result, SqlState, TableId};
 
 use crate::{
     relations,
-    source::{Connection, Filling, Look, Seen, is_before},
+    source::{Connection, Filling, Look, Part, Seen, is_before},
 };
 
 #[derive(Clone)]
@@ -40,28 +40,74 @@ pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, o
     let mut drifts = Vec::from_iter(of_names(known, old.local, look, ours)?);
     // A baseline has no parts if the table was gone from the start.
     let Some(now) = look.tables.get(&known.oid).filter(|_| !old.parts.is_empty()) else { return Ok(drifts) };
-    let (oid, table) = (known.oid, &known.name);
-    let mut lasting = |what: String, xid| drifts.push(Drift::lasting(oid, what, xid));
-
     let old_parts = BTreeMap::from_iter(old.parts.iter().map(|it| ((it.oid, it.xid), it)));
-    let (mut may_be_rewritten, mut is_rewritten, mut kept_parts) = (false, false, 0);
-    for &(SeenPart { oid, xid, file, toast }, was_empty) in &now.parts {
-        if let Some(old) = old_parts.get(&(oid, xid)) {
-            may_be_rewritten |= old.file != file && (old.toast == 0 || old.toast != toast);
-            is_rewritten |= old.file != file && old.toast != 0 && toast != 0 && old.toast != toast;
-            kept_parts += 1;
-            continue;
-        }
-        let had_rows =
-            if was_empty { source.was_filled_first(oid, xid).await } else { source.may_have_had_rows(oid, xid).await };
-        if had_rows? {
-            lasting(format!("a partition with rows was attached to the source's table \"{table}\""), Some(xid));
-        }
-    }
-    if kept_parts < old_parts.len() {
-        lasting(format!("a partition of the source's table \"{table}\" was detached or dropped"), None);
-    }
+    let parts = Vec::from_iter(now.parts.iter().map(|it| (old_parts.get(&(it.seen.oid, it.seen.xid)).copied(), it)));
+    drifts.extend(of_partitions(known, (old_parts.len(), &parts), look, source).await?);
+    drifts.extend(of_columns(known, (old, now), &parts, source, ours).await?);
+    Ok(drifts)
+}
 
+/// Each of the table's present parts, with what the baseline has of it.
+type Parts<'a> = [(Option<&'a SeenPart>, &'a Part)];
+
+async fn of_partitions(
+    known: &SubscribedTable,
+    (old_count, parts): (usize, &Parts<'_>),
+    look: &Look,
+    source: &mut Connection,
+) -> Result<Vec<Drift>> {
+    let mut drifts = Vec::new();
+    let mut lasting = |what: &str, xid| {
+        drifts.push(Drift::lasting(
+            known.oid,
+            format!("a partition of the source's table \"{}\" {what}", known.name),
+            xid,
+        ))
+    };
+    // A TRUNCATE of the root, which is sent, gives all partitions new files in one transaction.
+    let with_files = || parts.iter().filter_map(|&(old, now)| Some((old.filter(|it| it.file != 0)?, now)));
+    let is_any_spared = with_files().any(|(old, now)| old.file == now.seen.file);
+    let earliest =
+        with_files().map(|(_, now)| now.class_xid).reduce(|one, other| if is_before(one, other) { one } else { other });
+    for &(old, &Part { seen: SeenPart { oid, xid, file, toast }, was_empty, class_xid, rows_sign }) in parts {
+        let Some(old) = old else {
+            let had_rows = if was_empty {
+                source.was_filled_first(oid, xid).await
+            } else {
+                source.may_have_had_rows(oid, xid).await
+            };
+            if had_rows? {
+                lasting("was attached with its rows", Some(xid));
+            }
+            continue;
+        };
+        let is_alone = old.file != file && old.toast == toast && (is_any_spared || Some(class_xid) != earliest);
+        if is_alone
+            && !look.leaves_out_truncates
+            && (rows_sign < 0 || rows_sign > 0 && source.was_filled_since(oid, class_xid).await?)
+        {
+            lasting("was truncated", Some(class_xid));
+        }
+    }
+    if parts.iter().filter(|(old, _)| old.is_some()).count() < old_count && !look.leaves_out_truncates {
+        lasting("was detached or dropped", None);
+    }
+    Ok(drifts)
+}
+
+async fn of_columns(
+    known: &SubscribedTable,
+    (old, now): (&Baseline, &Seen),
+    parts: &Parts<'_>,
+    source: &mut Connection,
+    ours: &Snapshot,
+) -> Result<Vec<Drift>> {
+    let (oid, table, mut drifts) = (known.oid, &known.name, Vec::new());
+    let mut lasting = |what: String, xid| drifts.push(Drift::lasting(oid, what, xid));
+    let toasts =
+        parts.iter().filter_map(|&(old, now)| Some((old.filter(|it| it.file != now.seen.file)?.toast, now.seen.toast)));
+    let may_be_rewritten = toasts.clone().any(|(old, new)| old == 0 || old != new);
+    let is_rewritten = toasts.clone().any(|(old, new)| old != 0 && new != 0 && old != new);
     let followed = BTreeSet::from_iter(known.columns.iter().map(|it| it.name.as_str()));
     let is_followed = |it: &SeenColumn| followed.contains(it.column.name.as_str());
     let by_name = BTreeMap::from_iter(old.columns.iter().map(|it| (it.column.name.as_str(), it)));
@@ -135,7 +181,7 @@ pub fn baseline(known: &SubscribedTable, now: Option<&Seen>, local: Option<Table
     now.columns.iter().for_each(|(it, _)| _ = gone.remove(&it.column.name));
     let remembered = known.baseline.iter().flat_map(|it| &it.columns).filter(|it| gone.contains(&it.column.name));
     let columns = remembered.chain(now.columns.iter().map(|(it, _)| it)).cloned().collect();
-    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|&(it, _)| it).collect(), divergence: None })
+    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|it| it.seen).collect(), divergence: None })
 }
 
 /// For a table whose rows are right as of `look`, in ours of its name.

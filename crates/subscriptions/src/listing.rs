@@ -49,7 +49,7 @@ async fn list(
     copies_data: bool,
 ) -> Result<Vec<SubscribedTable>> {
     let mut tables = Vec::from_iter(source.published(publications).await?.into_iter().map(|it| it.table));
-    let look = source.look(tables.iter()).await?;
+    let look = source.look(publications, tables.iter()).await?;
     let locals: Vec<_> = known.iter().map(|table| local_of(table, ours)).collect::<Result<_>>()?;
     for table in &mut tables {
         relations::check_columns(&table.name, &table.columns, &relations::local_columns(ours, &table.name)?)?;

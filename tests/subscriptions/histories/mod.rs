@@ -270,8 +270,9 @@ impl History {
         let is_unclear = |error: &String| error.contains("fits several rows");
         let is_altered = self.altered.is_some();
         let altered = self.altered.take().filter(|_| !error.as_ref().is_some_and(is_unclear));
-        // Attached rows may have been deleted since. The rows are compared all the same.
-        if let Some((sql, mend, before)) = altered.filter(|(sql, ..)| error.is_some() || !sql.contains("ATTACH")) {
+        // A later change can make up for an ATTACH or a TRUNCATE of a partition. The rows are compared all the same.
+        let must_stop = |sql: &str| !sql.contains("ATTACH") && !sql.starts_with("TRUNCATE");
+        if let Some((sql, mend, before)) = altered.filter(|(sql, ..)| error.is_some() || must_stop(sql)) {
             let stop = error.unwrap_or_else(|| panic!("{} has not stopped at {sql}", self.name));
             assert_eq!(mark, before, "{} has stopped elsewhere: {stop}", self.name);
             self.check_rows(mark).await;

@@ -134,7 +134,7 @@ impl Table {
         let (column, other) = (self.columns[at].clone(), self.columns[(at + 1) % self.columns.len()].clone());
         let (alter, copy) = (|what: String| format!("ALTER TABLE {name} {what}"), Mend::Copy(name.clone()));
         let ty = self.ty;
-        match dice.random_range(0..14) {
+        match dice.random_range(0..15) {
             0 | 1 if self.columns.len() > 2 => (alter(format!("DROP {}", self.columns.remove(at))), Mend::Same),
             0..3 => {
                 self.columns.push(new.clone());
@@ -172,6 +172,7 @@ impl Table {
             ),
             8 if self.partitions.is_some() => (self.add_partition(true), copy),
             9 if self.partitions.is_some() => (self.add_partition(false), Mend::Nothing),
+            13 if let Some((stem, _)) = &self.partitions => (format!("TRUNCATE {stem}_1"), copy),
             10 => (alter(format!("ALTER {column} SET DEFAULT 3")), Mend::Nothing),
             11 => {
                 self.ty = if ty == "int" { "bigint" } else { "int" };

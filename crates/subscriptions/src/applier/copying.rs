@@ -49,7 +49,7 @@ impl Applier {
             return Err(Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message)
                 .with_hint("Run ALTER SUBSCRIPTION .. REFRESH PUBLICATION."));
         }
-        let look = source.look(due.iter()).await?;
+        let look = source.look(&self.subscription.publications, due.iter()).await?;
         for published in order.iter().filter_map(|&oid| find(oid)) {
             self.target.copy(source, published).await?;
             source.unlock_one().await?;

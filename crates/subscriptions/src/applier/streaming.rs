@@ -152,7 +152,7 @@ impl Applier {
     /// Says whether all is well.
     async fn look_again(&mut self, reading: &mut Reading) -> Result<bool> {
         let keys = |watch: &Watch| {
-            (Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone())), watch.leaves_out_changes)
+            (Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone())), watch.look.leaves_out_changes)
         };
         let old_keys = keys(&reading.watch);
         if beside(&mut reading.stream, self.look(&mut reading.watch)).await?.is_some() {
@@ -162,7 +162,7 @@ impl Applier {
         if old_keys != keys(&reading.watch) {
             reading.described.forget_identities();
             // The round may have been folded by the wrong identity.
-            if reading.watch.leaves_out_changes && !old_keys.1 {
+            if reading.watch.look.leaves_out_changes && !old_keys.1 {
                 return Ok(false);
             }
         }
@@ -312,7 +312,7 @@ impl Applier {
         if is_left_out || reading.joining.as_ref().is_some_and(is_in_copy) {
             return Ok(None);
         }
-        self.take_table(&mut reading.described, (oid, commit), &reading.watch)
+        self.take_table(&mut reading.described, (oid, commit), &reading.watch.look)
     }
 }
 

@@ -5,15 +5,12 @@ use std::{collections::BTreeMap, sync::Arc};
 use catalog::subscription::Lsn;
 use model::{Error, Result, SqlState};
 
-use super::{
-    Applier,
-    watch::{Stop, Watch},
-};
+use super::{Applier, watch::Stop};
 use crate::{
     drift::Drift,
     identity::{Identities, Partitions},
     relations,
-    source::pgoutput::Relation,
+    source::{Look, pgoutput::Relation},
 };
 
 #[derive(Default)]
@@ -76,7 +73,7 @@ impl Applier {
         &mut self,
         described: &mut Described,
         (oid, commit): (u32, Lsn),
-        watch: &Watch,
+        look: &Look,
     ) -> Result<Option<Arc<Taken>>> {
         let Table { relation, partitions, taken } = described.tables.get_mut(&oid).ok_or_else(out_of_order)?;
         if taken.is_some() {
@@ -110,9 +107,9 @@ impl Applier {
             (known.name, known.columns) = (relation.name.clone(), relation.columns.clone());
             self.has_changed_tables = true;
         }
-        let mut identities = Identities::new(relation, partitions, watch.look.tables.get(&oid));
+        let mut identities = Identities::new(relation, partitions, look.tables.get(&oid));
         let relation = Arc::new(Relation { name, ..relation.clone() });
-        if watch.leaves_out_changes {
+        if look.leaves_out_changes {
             identities.prefer_own_key(&relation, &snapshot)?;
         }
         *taken = Some(Arc::new(Taken { relation, identities }));

@@ -23,7 +23,6 @@ const MOST_ENDS: usize = 64;
 pub struct Watch {
     source: Connection,
     pub look: Look,
-    pub leaves_out_changes: bool,
     pub next_look: Instant,
     /// Where the source's log ended at some times.
     ends: VecDeque<(Lsn, i64)>,
@@ -44,13 +43,7 @@ impl Stop {
 
 impl Watch {
     pub fn new(source: Connection) -> Self {
-        Self {
-            source,
-            look: Look::default(),
-            leaves_out_changes: false,
-            next_look: Instant::now(),
-            ends: VecDeque::new(),
-        }
+        Self { source, look: Look::default(), next_look: Instant::now(), ends: VecDeque::new() }
     }
 
     /// A time at which the source had committed nothing beyond `reached`, if a later one is known than before.
@@ -65,8 +58,7 @@ impl Applier {
     pub(super) async fn look(&mut self, watch: &mut Watch) -> Result<Option<Stop>> {
         let (began, ours, mut drifts) = (Instant::now(), self.node.coordinator.catalog.latest(), Vec::new());
         let copied = || self.subscription.tables.iter().filter(|table| table.is_copied);
-        watch.look = in_time(watch.source.look(copied())).await?;
-        watch.leaves_out_changes = in_time(watch.source.leaves_out_changes(&self.subscription.publications)).await?;
+        watch.look = in_time(watch.source.look(&self.subscription.publications, copied())).await?;
         for table in copied() {
             drifts.extend(in_time(drift::of(table, &watch.look, &mut watch.source, &ours)).await?);
         }

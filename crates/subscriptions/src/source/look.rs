@@ -7,7 +7,7 @@ use model::{FullName, Result};
 
 use super::{
     connection::{Connection, malformed},
-    publisher::{first, literal, parsed},
+    publisher::{first, literal, literals, parsed},
 };
 
 /// A table's first rows stand for all, since a rewrite or an ATTACH brings all of them at once.
@@ -20,6 +20,10 @@ pub struct Look {
     pub micros: i64,
     /// The transactions that had not ended then: these, and all from the second on.
     running: (Vec<u32>, u32),
+    /// One of the publications leaves out all inserts, updates or deletes.
+    pub leaves_out_changes: bool,
+    /// All of them do. Their subscribers are then meant to keep the rows that the source removes in bulk.
+    pub leaves_out_truncates: bool,
     /// By their oids. A table that only has the name of one that was asked for has no columns or parts.
     pub tables: BTreeMap<u32, Seen>,
 }
@@ -29,10 +33,19 @@ pub struct Seen {
     /// The transaction that last changed its row of `pg_class`.
     pub xid: u32,
     pub columns: Vec<(SeenColumn, Filling)>,
-    /// With whether it seems to have been made as a partition, and so had no rows then.
-    pub parts: Vec<(SeenPart, bool)>,
+    pub parts: Vec<Part>,
     /// The numbers of the columns of each unique index that holds at all times.
     pub keys: Vec<Vec<u16>>,
+}
+
+pub struct Part {
+    pub seen: SeenPart,
+    /// It seems to have been made as a partition, and so had no rows then.
+    pub was_empty: bool,
+    /// The transaction that last changed its row of `pg_class`.
+    pub class_xid: u32,
+    /// The sign of its `reltuples`, which TRUNCATE makes negative until the next ANALYZE.
+    pub rows_sign: i8,
 }
 
 /// Where a column's value comes from if an insert gives none.
@@ -45,20 +58,33 @@ pub enum Filling {
 
 impl Connection {
     /// It takes no lock on the tables.
-    pub async fn look<'a>(&mut self, tables: impl Iterator<Item = &'a SubscribedTable>) -> Result<Look> {
-        let rows = self
-            .query(
-                "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
-                 (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot()",
-            )
-            .await?;
+    pub async fn look<'a>(
+        &mut self,
+        publications: &[String],
+        tables: impl Iterator<Item = &'a SubscribedTable>,
+    ) -> Result<Look> {
+        let query = format!(
+            "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
+             (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot(), \
+             (bool_and(pubinsert AND pubupdate AND pubdelete) IS FALSE)::text, (bool_or(pubtruncate) IS FALSE)::text \
+             FROM pg_publication WHERE pubname IN ({})",
+            literals(publications)
+        );
+        let rows = self.query(&query).await?;
         // The first number is the oldest of the others. An xid in the stream has no epoch.
         let snapshot: String = first(&rows, 2)?;
         let xids =
             snapshot.split([':', ',']).skip(1).filter(|it| !it.is_empty()).map(|it| Ok(parsed::<u64>(it)? as u32));
         let xids: Vec<_> = xids.collect::<Result<_>>()?;
         let running = xids.split_first().map(|(&next, open)| (open.to_vec(), next)).ok_or_else(malformed)?;
-        let mut look = Look { end: first(&rows, 0)?, micros: first(&rows, 1)?, running, tables: BTreeMap::new() };
+        let mut look = Look {
+            end: first(&rows, 0)?,
+            micros: first(&rows, 1)?,
+            running,
+            leaves_out_changes: first(&rows, 3)?,
+            leaves_out_truncates: first(&rows, 4)?,
+            tables: BTreeMap::new(),
+        };
         let wanted =
             tables.map(|it| format!("({}::oid, {}, {})", it.oid, literal(&it.name.schema), literal(&it.name.name)));
         let wanted = Vec::from_iter(wanted).join(", ");
@@ -77,7 +103,8 @@ impl Connection {
              UNION ALL SELECT 2, attrelid, attname, a.xmin::text, concat_ws(' ', attnum, atttypid, atttypmod, atthasmissing, \
                 CASE WHEN attgenerated <> '' THEN 'g' WHEN atthasdef OR attidentity <> '' THEN 'd' ELSE 'n' END) \
                 FROM wanted JOIN pg_attribute a ON attrelid = wanted.oid WHERE attnum > 0 AND NOT attisdropped \
-             UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
+             UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, c.xmin, sign(reltuples), \
+                EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
                 WHERE a.attrelid = c.oid AND a.attnum > 0 AND s.attrelid = c.oid AND s.attnum = -1 \
                 AND a.xmin = s.xmin AND a.cmin = s.cmin AND a.attinhcount > 0)) FROM tree JOIN pg_class c USING (oid) \
              UNION ALL SELECT 4, indrelid, '', '0', array_to_string(indkey[:indnkeyatts - 1], ' ') FROM wanted \
@@ -104,17 +131,19 @@ impl Connection {
                     let (number, has_missing) = (parsed(number)?, has_missing == "t");
                     seen.columns.push((SeenColumn { column, number, xid, has_missing }, filling));
                 }
-                ("3", &[oid, file, toast, was_empty]) => seen.parts.push((
-                    SeenPart { oid: parsed(oid)?, xid, file: parsed(file)?, toast: parsed(toast)? },
-                    was_empty == "t",
-                )),
+                ("3", &[oid, file, toast, class_xid, rows_sign, was_empty]) => seen.parts.push(Part {
+                    seen: SeenPart { oid: parsed(oid)?, xid, file: parsed(file)?, toast: parsed(toast)? },
+                    was_empty: was_empty == "t",
+                    class_xid: parsed(class_xid)?,
+                    rows_sign: parsed(rows_sign)?,
+                }),
                 ("4", numbers) => seen.keys.push(numbers.iter().map(|it| parsed(it)).collect::<Result<_>>()?),
                 _ => return Err(malformed()),
             }
         }
         for seen in look.tables.values_mut() {
             seen.columns.sort_by_key(|(column, _)| column.number);
-            seen.parts.sort_by_key(|(part, _)| part.oid);
+            seen.parts.sort_by_key(|part| part.seen.oid);
         }
         Ok(look)
     }
@@ -134,6 +163,14 @@ impl Connection {
             )
         };
         self.ask_of_rows(oid, question, true).await
+    }
+
+    /// Whether its first row is no older than this transaction, unlike one that VACUUM FULL has copied.
+    pub async fn was_filled_since(&mut self, oid: u32, xid: u32) -> Result<bool> {
+        let question = |_: &str, name: &str| {
+            format!("EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)' AND age(xmin) <= age('{xid}'::xid))")
+        };
+        self.ask_of_rows(oid, question, false).await
     }
 
     /// For a table that seems to have been made as a partition, by this transaction. But recovery sets `cmin` to 0, after which

@@ -14,6 +14,6 @@ mod tls;
 
 pub use address::Address;
 pub use connection::{Connection, LargeRows};
-pub use look::{Filling, Look, Seen, is_before};
+pub use look::{Filling, Look, Part, Seen, is_before};
 pub use publisher::{Published, another_history};
 pub use stream::{Event, Stream, in_time};

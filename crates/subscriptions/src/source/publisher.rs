@@ -81,15 +81,6 @@ impl Connection {
         Ok(all.into_values().collect())
     }
 
-    /// Whether one of them leaves out all inserts, updates or deletes.
-    pub async fn leaves_out_changes(&mut self, publications: &[String]) -> Result<bool> {
-        let query = format!(
-            "SELECT 1 FROM pg_publication WHERE pubname IN ({}) AND NOT (pubinsert AND pubupdate AND pubdelete)",
-            literals(publications)
-        );
-        Ok(!self.query(&query).await?.is_empty())
-    }
-
     /// Gives its name, and the position from which on it has all changes. It waits for the source's open transactions, and ends
     /// with the connection.
     pub async fn create_temporary_slot(&mut self, snapshot: &str) -> Result<(String, Lsn)> {
@@ -236,7 +227,7 @@ pub fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-fn literals(texts: &[String]) -> String {
+pub fn literals(texts: &[String]) -> String {
     Vec::from_iter(texts.iter().map(|text| literal(text))).join(", ")
 }
 
