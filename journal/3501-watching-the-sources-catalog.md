@@ -30,7 +30,7 @@ The catalog is today's, and the stream may be far behind.
 - A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a transaction that has retyped a column explains the others.
 
 A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others.
-A random history with a crash disproved that: recovery sets every `cmin` that it replays to 0. So the rows of the same transaction must also have a later `cmin` than the row of `pg_inherits`, which after a crash errs towards a stop.
+A random history with a crash disproved that: recovery sets every `cmin` that it replays to 0. So a `cmin` of 0 is believed only if that of `pg_inherits` has survived, and the rows of `pg_attribute` are in the order of their making. After a crash, a new partition can thus stop a subscription for nothing.
 Any other new partition is asked for rows that are no younger than its ATTACH.
 The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
 That can stop a subscription for nothing: if an empty table is attached, and its first row is written and changed before the next look. A stop can be skipped, and a missed row cannot be seen.

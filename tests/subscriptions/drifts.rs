@@ -65,6 +65,7 @@ async fn an_attached_partition_is_noticed_after_the_source_has_crashed() {
     let pair = following().await;
     pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
     pair.theirs.run(ATTACH).await;
+    pair.theirs.run("UPDATE t SET a = 1").await;
     pair.source.restart("immediate");
     pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
     pair.stops_with("was attached").await;

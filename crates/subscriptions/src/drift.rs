@@ -71,12 +71,7 @@ async fn of_partitions(
         with_files().map(|(_, now)| now.class_xid).reduce(|one, other| if is_before(one, other) { one } else { other });
     for &(old, &Part { seen: SeenPart { oid, xid, file, toast }, was_empty, class_xid, rows_sign }) in parts {
         let Some(old) = old else {
-            let had_rows = if was_empty {
-                source.was_filled_first(oid, xid).await
-            } else {
-                source.may_have_had_rows(oid, xid).await
-            };
-            if had_rows? {
+            if !was_empty && source.may_have_had_rows(oid, xid).await? {
                 lasting("was attached with its rows", Some(xid));
             }
             continue;

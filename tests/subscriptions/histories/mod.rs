@@ -45,6 +45,10 @@ async fn random_histories_leave_the_sources_rows_or_stop_where_they_must() {
             for history in histories.iter_mut().filter(|_| restart <= 2) {
                 history.clients = servers.clients(&history.name).await;
             }
+            // A crash erases what tells a partition that was made empty from one that was attached. Only then may it stop us.
+            for history in histories.iter_mut().filter(|_| restart != 1) {
+                history.altered.take_if(|(sql, ..)| sql.starts_with("CREATE") && sql.contains("PARTITION OF"));
+            }
             join_all(histories.iter_mut().map(History::check)).await;
             histories.retain(|it| !it.has_ended);
         }
@@ -271,7 +275,7 @@ impl History {
         let is_altered = self.altered.is_some();
         let altered = self.altered.take().filter(|_| !error.as_ref().is_some_and(is_unclear));
         // A later change can make up for an ATTACH or a TRUNCATE of a partition. The rows are compared all the same.
-        let must_stop = |sql: &str| !sql.contains("ATTACH") && !sql.starts_with("TRUNCATE");
+        let must_stop = |sql: &str| !sql.starts_with("CREATE") && !sql.starts_with("TRUNCATE");
         if let Some((sql, mend, before)) = altered.filter(|(sql, ..)| error.is_some() || must_stop(sql)) {
             let stop = error.unwrap_or_else(|| panic!("{} has not stopped at {sql}", self.name));
             assert_eq!(mark, before, "{} has stopped elsewhere: {stop}", self.name);

@@ -171,7 +171,7 @@ impl Table {
                 copy,
             ),
             8 if self.partitions.is_some() => (self.add_partition(true), copy),
-            9 if self.partitions.is_some() => (self.add_partition(false), Mend::Nothing),
+            9 if self.partitions.is_some() => (self.add_partition(false), copy),
             13 if let Some((stem, _)) = &self.partitions => (format!("TRUNCATE {stem}_1"), copy),
             10 => (alter(format!("ALTER {column} SET DEFAULT 3")), Mend::Nothing),
             11 => {

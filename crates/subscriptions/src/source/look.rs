@@ -40,7 +40,7 @@ pub struct Seen {
 
 pub struct Part {
     pub seen: SeenPart,
-    /// It seems to have been made as a partition, and so had no rows then.
+    /// It was surely made as a partition, and so had no rows then.
     pub was_empty: bool,
     /// The transaction that last changed its row of `pg_class`.
     pub class_xid: u32,
@@ -91,11 +91,12 @@ impl Connection {
         if wanted.is_empty() {
             return Ok(look);
         }
-        // ATTACH rewrites the row of each column in `pg_attribute`, but not that of `ctid`.
+        // ATTACH rewrites the row of each column in `pg_attribute`, but not that of `ctid`. Recovery sets the `cmin` of
+        // what it replays to 0, so then the order of those rows must bear that out.
         let query = format!(
             "WITH RECURSIVE wanted (oid, schema, name) AS (VALUES {wanted}), \
-             tree (root, oid, xid) AS (SELECT oid, oid, '0' FROM wanted UNION ALL \
-                SELECT root, inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid \
+             tree (root, oid, xid, cid) AS (SELECT oid, oid, '0', '0' FROM wanted UNION ALL \
+                SELECT root, inhrelid, i.xmin::text, i.cmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid \
                 WHERE (SELECT relkind FROM pg_class WHERE oid = tree.oid) = 'p') \
              SELECT 1, c.oid, nspname::text, c.xmin::text, relname::text FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace \
                 WHERE c.oid IN (SELECT oid FROM wanted UNION SELECT c.oid FROM wanted JOIN pg_namespace n ON nspname = schema::name \
@@ -106,7 +107,8 @@ impl Connection {
              UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, c.xmin, sign(reltuples), \
                 EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
                 WHERE a.attrelid = c.oid AND a.attnum > 0 AND s.attrelid = c.oid AND s.attnum = -1 \
-                AND a.xmin = s.xmin AND a.cmin = s.cmin AND a.attinhcount > 0)) FROM tree JOIN pg_class c USING (oid) \
+                AND a.xmin = s.xmin AND a.cmin = s.cmin AND a.attinhcount > 0 \
+                AND (NOT s.cmin = '0' OR cid <> '0' AND a.ctid < s.ctid))) FROM tree JOIN pg_class c USING (oid) \
              UNION ALL SELECT 4, indrelid, '', '0', array_to_string(indkey[:indnkeyatts - 1], ' ') FROM wanted \
                 JOIN pg_index ON indrelid = wanted.oid WHERE indisunique AND indimmediate AND indisvalid AND indpred IS NULL \
              ORDER BY 1"
@@ -153,12 +155,13 @@ impl Connection {
         self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')"), true).await
     }
 
-    /// Whether the table's rows may stem from those that it had when this transaction ended. They cannot if the first that was
-    /// ever written is still there, and is younger.
+    /// Whether the table's rows may stem from those that it had when this transaction attached it. They cannot if the first
+    /// that was ever written is still there, and is younger.
     pub async fn may_have_had_rows(&mut self, oid: u32, xid: u32) -> Result<bool> {
         let question = |sample: &str, name: &str| {
             format!(
-                "EXISTS ({sample} WHERE age(xmin) >= age('{xid}'::xid)) \
+                "EXISTS ({sample} WHERE age(xmin) > age('{xid}'::xid) OR xmin = '{xid}' AND (cmin::text::int8 > \
+                 (SELECT nullif(cmin::text::int8, 0) FROM pg_inherits WHERE inhrelid = {oid})) IS NOT TRUE) \
                  OR EXISTS ({sample}) AND NOT EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)')"
             )
         };
@@ -169,16 +172,6 @@ impl Connection {
     pub async fn was_filled_since(&mut self, oid: u32, xid: u32) -> Result<bool> {
         let question = |_: &str, name: &str| {
             format!("EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)' AND age(xmin) <= age('{xid}'::xid))")
-        };
-        self.ask_of_rows(oid, question, false).await
-    }
-
-    /// For a table that seems to have been made as a partition, by this transaction. But recovery sets `cmin` to 0, after which
-    /// one that it has made, filled and attached looks the same.
-    pub async fn was_filled_first(&mut self, oid: u32, xid: u32) -> Result<bool> {
-        let attach = format!("(SELECT nullif(cmin::text::int8, 0) FROM pg_inherits WHERE inhrelid = {oid})");
-        let question = |sample: &str, _: &str| {
-            format!("EXISTS ({sample} WHERE xmin = '{xid}' AND (cmin::text::int8 > {attach}) IS NOT TRUE)")
         };
         self.ask_of_rows(oid, question, false).await
     }
