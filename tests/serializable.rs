@@ -83,6 +83,7 @@ async fn a_writer_fails_if_a_definition_that_it_has_read_has_changed() {
         ("SELECT 1", "ALTER TABLE s.log ALTER k SET DEFAULT 2", true),
         (tables, new_table, true),
         (tables, "DROP TABLE s.t", true),
+        ("TABLE pg_roles", "CREATE ROLE newcomer", true),
         ("SELECT to_regclass('s.new')", new_table, true),
         (tables, "CREATE TEMP TABLE own AS SELECT 1; INSERT INTO s.t VALUES (1); DELETE FROM s.t", false),
         (tables, "TRUNCATE s.t", false),

@@ -41,6 +41,14 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     assert_eq!(ann.row("SELECT * FROM hr.total").await, "30");
     let unread = "WITH a AS MATERIALIZED (SELECT 1 / (id - 1) FROM hr.pay), b AS (TABLE mine), c AS (SELECT FROM a, b)";
     assert_eq!(ann.row(&format!("{unread} SELECT 1")).await, "1");
+    let recursive = "WITH RECURSIVE r (n) AS (SELECT id FROM hr.pay UNION SELECT n FROM r)";
+    for (query, reader) in [(unread, "c"), (recursive, "r")] {
+        assert_eq!(ann.row(&format!("{query} SELECT ({query} SELECT 1)")).await, "1");
+        for around in ["SELECT (@)", "SELECT * FROM (@) s", "WITH o AS (SELECT (@)) TABLE o", "@"] {
+            let sql = around.replace('@', &format!("{query} SELECT count(*) FROM {reader}"));
+            assert_eq!(ann.state(&sql).await, "42501", "{sql}");
+        }
+    }
     for reader in [
         "SELECT FROM a",
         "SELECT FROM b",

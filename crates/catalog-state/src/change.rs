@@ -249,7 +249,7 @@ pub enum Premise {
     NothingBroughtBack(model::role::RoleId),
     /// If the table has been written to, whoever could read it still can: no role has changed, nor a grant on its schema.
     ReadableLater(TableId),
-    /// No schema, and nothing that `pg_catalog` lists in one, has been made, changed or dropped. Temporary ones do not count.
+    /// No role, no schema, and nothing that `pg_catalog` lists in one, has been made, changed or dropped. Temporary ones do not count.
     SameDefinitions,
 }
 

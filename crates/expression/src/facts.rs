@@ -31,6 +31,24 @@ pub fn needs_guard(expr: &Expr) -> bool {
             && (call_needs_guard(*function, args, *ty) || args.iter().any(needs_guard)))
 }
 
+/// Of a number that has been folded. "No" is always safe.
+pub fn is_never_zero(number: &Expr) -> bool {
+    let is_zero = |literal: &Expr| {
+        let as_double = Expr::call(Function::Cast, [literal.clone()], Type::Double);
+        crate::evaluate_constant(&as_double).ok().map(|it| matches!(it, Value::Float(float) if float.0 == 0.0))
+    };
+    match number {
+        Expr::Literal(..) => is_zero(number) == Some(false),
+        Expr::Call { function: Function::Cast, args, ty } => {
+            crate::least_coercion(args[0].ty(), *ty) == Some(crate::Coercion::Implicit) && is_never_zero(&args[0])
+        }
+        Expr::Call { function: Function::Builtin(id), args, .. } if builtins::get(*id).name() == "nullif" => {
+            matches!(args[1], Expr::Literal(..)) && is_zero(&args[1]) == Some(true)
+        }
+        _ => false,
+    }
+}
+
 /// Whether it can make a text of any length from a short one, so that one batch might take it minutes.
 pub fn can_swell(expr: &Expr) -> bool {
     let Expr::Call { function, args, .. } = expr else { return false };

@@ -50,7 +50,8 @@ pub use decimal::Decimal;
 pub use display::display;
 pub use environment::{Environment, KnownEnums, LastValues, LiteralClock};
 pub use facts::{
-    TimeGrain, can_fail, can_outgrow, can_swell, is_strict, is_volatile, keeps_values_apart, needs_guard, time_grain,
+    TimeGrain, can_fail, can_outgrow, can_swell, is_never_zero, is_strict, is_volatile, keeps_values_apart,
+    needs_guard, time_grain,
 };
 pub use fold::{fold, fold_around_marks};
 pub use formats::{

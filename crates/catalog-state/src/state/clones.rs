@@ -14,12 +14,7 @@ use super::{
     objects::{self, NEWEST, Object, ObjectKey, Overlay},
     rows::Rows,
 };
-use crate::{
-    Change, Size,
-    change::conflict,
-    records::{Key, Records},
-    segment::ManifestId,
-};
+use crate::{Change, Size, change::conflict, records::Records, segment::ManifestId};
 
 /// For `Change::Clone`.
 pub(super) fn check(rows: &Rows, draft: &Overlay, source: &Table, clone: &Table) -> Result<(), Fault> {
@@ -64,10 +59,9 @@ pub(super) fn check_readable_later(rows: &Rows, source: TableId, since: Version)
     let unchanged = Overlay::default();
     let (now, then) = (unchanged.over(rows, NEWEST), unchanged.over(rows, since));
     let Some(table) = now.table(source)? else { return Ok(()) };
-    let has_role_changed =
-        || super::ended::seen_at(rows, since).map(|ended| ended.keys().any(|key| matches!(key, Key::User(_))));
     if now.written(source)? > since
-        && (now.acl(Some(&table.schema))? != then.acl(Some(&table.schema))? || has_role_changed()?)
+        && (now.acl(Some(&table.schema))? != then.acl(Some(&table.schema))?
+            || super::premises::has_role_changed(rows, since)?)
     {
         let message = format!("table \"{}\" was written to, and rights have changed, since it was cloned", table.name);
         return Err(conflict(&message).into());

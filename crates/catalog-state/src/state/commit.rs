@@ -250,6 +250,9 @@ impl<'base> Commit<'base> {
             }
             Change::Require { premise, since } => {
                 premises::check(rows, &premise, since)?;
+                if premise == crate::Premise::SameDefinitions {
+                    premises::check_roles(rows, self.base, since)?;
+                }
                 if self.draft.cluster_version(self.base) >= Some(&ClusterVersion::V4) {
                     premises::check_for_partitions(rows, &premise, since)?;
                 }

@@ -11,7 +11,11 @@ use super::{
     objects::{self, Kind, NEWEST, Object, ObjectKey, Overlay},
     rows::{ReadRows, Rows, Space},
 };
-use crate::{DERIVED_SCHEMA, Premise, change::conflict};
+use crate::{
+    DERIVED_SCHEMA, Premise,
+    change::conflict,
+    records::{Key, Records},
+};
 
 /// A table that is gone passes: whichever change needs it fails, and says why.
 pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<(), Fault> {
@@ -112,6 +116,19 @@ fn check_definitions(rows: &Rows, since: Version) -> Result<(), Fault> {
         }
     }
     Ok(())
+}
+
+/// The rest of `Premise::SameDefinitions`.
+pub(super) fn check_roles(rows: &Rows, records: &Records, since: Version) -> Result<(), Fault> {
+    match records.after(since).any(|(key, _)| matches!(key, Key::User(_))) || has_role_changed(rows, since)? {
+        true => Err(conflict("a role was changed by another statement since the catalog was read").into()),
+        false => Ok(()),
+    }
+}
+
+/// One that existed then.
+pub(super) fn has_role_changed(rows: &Rows, since: Version) -> std::io::Result<bool> {
+    super::ended::seen_at(rows, since).map(|ended| ended.keys().any(|key| matches!(key, Key::User(_))))
 }
 
 fn check_actions(rows: &Rows, id: TableId, since: Version) -> Result<(), Fault> {

@@ -147,8 +147,8 @@ impl QueryBinder<'_> {
                 (*recursive && mentions(query, &names[at + 1..]) > 0, "a WITH query that reads a later one"),
             ])?;
             if *recursive && mentions(query, &names[at..=at]) > 0 {
-                let rows = self.recursion(query, alias)?;
-                self.ctes.push((names[at].clone(), rows, None));
+                let (rows, number) = self.holding_needs_back(|binder| binder.recursion(query, alias))?;
+                self.ctes.push((names[at].clone(), rows, Some(number)));
                 continue;
             }
             let (rows, number) = self.holding_needs_back(|binder| binder.query(query))?;
@@ -162,7 +162,7 @@ impl QueryBinder<'_> {
             let plan =
                 self.builder.share(plan, columns, *materialized == Some(ast::CteAsMaterialized::Materialized))?;
             let outputs = fields.into_iter().map(|field| (field.name, field.column.into())).collect();
-            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }, number));
+            self.ctes.push((names[at].clone(), Rows { plan, outputs, order }, Some(number)));
         }
         Ok(())
     }

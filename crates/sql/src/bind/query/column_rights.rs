@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use itertools::izip;
+use itertools::{Itertools, izip};
 use model::{
     Column, Table, TableId,
     acl::{Kind, Privileges},
@@ -22,6 +22,13 @@ pub struct ColumnRights {
     written: BTreeSet<(TableId, Privileges, usize)>,
     /// The kinds of write whose columns are all in `written`.
     listed: BTreeSet<(TableId, Privileges)>,
+}
+
+impl ColumnRights {
+    /// Those with columns that the text may still name.
+    pub fn objects(&self) -> impl Iterator<Item = Secured> {
+        self.unnamed.iter().map(|(_, need)| &need.object).dedup().cloned()
+    }
 }
 
 impl QueryBinder<'_> {

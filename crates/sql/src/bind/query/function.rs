@@ -4,7 +4,13 @@ use expression::Coercion;
 use model::{Error, Expr, Result, SqlState, Type, Value};
 use sqlparser::ast;
 
-use super::{QueryBinder, aggregate, expr::unnested, fail, ordered_set, refuse, sql_functions::is_no_built_in, window};
+use super::{
+    QueryBinder, aggregate,
+    expr::{is_mismatch, unnested},
+    fail, ordered_set, refuse,
+    sql_functions::is_no_built_in,
+    window,
+};
 use crate::parse::{Name, type_named};
 
 pub struct Call<'e> {
@@ -106,7 +112,9 @@ impl QueryBinder<'_> {
         };
         if !self.prefers_namesake(&function.name, &args)? {
             match self.built_in_call(function, &call, Some(args.clone())) {
-                Err(error) if is_no_built_in(&error) || error.state == SqlState::WRONG_OBJECT_TYPE => {
+                Err(error)
+                    if is_no_built_in(&error) || is_mismatch(&error) || error.state == SqlState::WRONG_OBJECT_TYPE =>
+                {
                     if self.best_function(&Name::new(&function.name)?, &args).is_err() {
                         return Err(error);
                     }

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use model::{Column, Expr, Function, Result, logical::Logical};
 
 use super::{QueryBinder, deferred::Work};
-use crate::lower::{Columns, Question, Subquery, tree};
+use crate::lower::{Question, Subquery, tree};
 
 /// What stands for a placeholder under some guards. It reads the `masked` columns, which are NULL where one does not hold.
 #[derive(Clone)]
@@ -25,17 +25,19 @@ struct Guards {
     conditions: Vec<Expr>,
     /// Every row that meets them does reach the part, so computing it for those raises no new error.
     are_exact: bool,
+    /// The plan is one side of a join, for whose pairs the expression is evaluated.
+    is_on_side: bool,
 }
 
 impl QueryBinder<'_> {
     /// `expr` is evaluated for each row of `plan`.
     pub fn guard_placeholders(&mut self, plan: &mut Logical, expr: &mut Expr) -> Result<()> {
-        self.guard(plan, expr, &Guards { conditions: Vec::new(), are_exact: true })
+        self.guard(plan, expr, &Guards { conditions: Vec::new(), are_exact: true, is_on_side: false })
     }
 
     /// `condition` is evaluated for pairs of rows, of which `side` has one half.
     pub fn guard_on_side(&mut self, side: &mut Logical, condition: &mut Expr) -> Result<()> {
-        self.guard(side, condition, &Guards { conditions: Vec::new(), are_exact: false })
+        self.guard(side, condition, &Guards { conditions: Vec::new(), are_exact: false, is_on_side: true })
     }
 
     fn guard(&mut self, plan: &mut Logical, expr: &mut Expr, guards: &Guards) -> Result<()> {
@@ -130,20 +132,18 @@ impl QueryBinder<'_> {
     /// Whether a row of `plan` can make one of the placeholders of `expr` fail.
     fn has_hazard(&self, plan: &Logical, expr: &Expr) -> bool {
         let may_fail = |operand: &Expr| needs_guard(operand) || self.has_hazard(plan, operand);
+        let is_exposed = |subquery: &Subquery| !self.hazards(subquery).is_empty() || self.fails_despite_nulls(subquery);
         self.placeholders(expr).into_iter().any(|placeholder| match &self.deferred[&placeholder].work {
             Work::Set(_) => false,
             _ if self.is_resolved(placeholder, plan) => false,
             Work::Once(operand) => may_fail(operand),
-            Work::Subquery(subquery) => !self.hazards(subquery, &tree::delivered(plan)).is_empty(),
-            Work::Call(arguments, body) => {
-                let outer = plan.columns().into_iter().chain(arguments.iter().map(|it| it.0)).collect();
-                arguments.iter().any(|it| may_fail(&it.1)) || !self.hazards(body, &outer).is_empty()
-            }
+            Work::Subquery(subquery) => is_exposed(subquery),
+            Work::Call(arguments, body) => arguments.iter().any(|it| may_fail(&it.1)) || is_exposed(body),
         })
     }
 
-    /// Those of the `outer` columns that can make the subquery fail.
-    fn hazards(&self, subquery: &Subquery, outer: &Columns) -> Vec<Column> {
+    /// The outer columns that can make the subquery fail.
+    fn hazards(&self, subquery: &Subquery) -> Vec<Column> {
         let mut hazards = Vec::new();
         tree::walk(&subquery.plan, &mut |operator| {
             hazards.extend(tree::exprs(operator).into_iter().flat_map(tree::hazards));
@@ -153,44 +153,68 @@ impl QueryBinder<'_> {
         if let Question::Any(test) = &subquery.question {
             hazards.extend(tree::hazards(test));
         }
-        hazards.into_iter().filter(|column| outer.contains(column)).unique().collect()
+        let own = if hazards.is_empty() { Vec::new() } else { tree::produced(&subquery.plan) };
+        let is_outer =
+            |it: &Column| !own.contains(it) && !self.deferred.contains_key(it) && !self.draws_for(&(*it).into());
+        hazards.into_iter().unique().filter(is_outer).collect()
+    }
+
+    /// Whether it has a divisor that may be zero although all outer columns are NULL. To be told where it is reached, it
+    /// must be computed for distinct outer values, which would cost a subquery that is joined by a key its join.
+    fn fails_despite_nulls(&self, subquery: &Subquery) -> bool {
+        let mut divisors = Vec::new();
+        tree::walk(below_value(subquery), &mut |operator| {
+            tree::exprs(operator).into_iter().for_each(|expr| expr.walk(&mut |part| divisors.extend(divisor_of(part))));
+        });
+        if divisors.is_empty() || self.builder.draws(&subquery.plan) {
+            return false;
+        }
+        let outer = tree::outer_columns(&subquery.plan);
+        divisors.into_iter().any(|divisor| {
+            let as_null = &mut |part: &Expr| {
+                matches!(part, Expr::Column(it) if outer.contains(it)).then(|| tree::null(part.ty()))
+            };
+            let rest = expression::fold(divisor.replace(as_null));
+            let is_chosen_outside = rest.columns().is_empty() || divisor.columns().iter().any(|it| outer.contains(it));
+            may_be_zero(&rest) && (is_chosen_outside || outer.is_empty())
+        })
     }
 
     /// What stands for a placeholder that can fail.
     fn guarded(&mut self, plan: &mut Logical, placeholder: Column, guards: &Guards) -> Result<Expr> {
         let (present, work) = (tree::delivered(plan), self.deferred[&placeholder].work.clone());
-        let is_present = |columns: Vec<Column>| columns.iter().all(|it| present.contains(it));
-        let of_plan = guards.conditions.iter().filter(|guard| is_present(guard.columns())).cloned().collect_vec();
-        let takes_any = guards.are_exact && !matches!(work, Work::Subquery(_));
-        let conditions = if takes_any { guards.conditions.clone() } else { of_plan.clone() };
-        let is_elsewhere =
-            !takes_any && !matches!(work, Work::Subquery(_)) && !is_present(self.reads(&placeholder.into()));
-        if conditions.is_empty() || is_elsewhere {
+        let is_present = |columns: &[Column]| columns.iter().all(|it| present.contains(it));
+        // A column that one side of a join lacks may be of the other side, and not an outer one.
+        let is_at_hand = |columns: &[Column]| !guards.is_on_side || is_present(columns);
+        let conditions = guards.conditions.iter().filter(|guard| is_at_hand(&guard.columns())).cloned().collect_vec();
+        if conditions.is_empty() {
             return Ok(placeholder.into());
         }
-        let serves =
-            |it: &&Guarded| it.guards.iter().all(|guard| conditions.contains(guard)) && is_present(it.masked.clone());
+        let serves = |it: &&Guarded| it.guards.iter().all(|guard| conditions.contains(guard)) && is_present(&it.masked);
         if let Some(earlier) = self.deferred[&placeholder].guarded.iter().find(serves) {
             return Ok(earlier.placeholder.clone());
         }
-        let is_reached = Expr::all(conditions.clone());
+        let (is_reached, is_all_at_hand) =
+            (Expr::all(conditions.clone()), is_at_hand(&self.reads(&placeholder.into())));
         let work = match work {
-            Work::Once(operand) if guards.are_exact => {
+            Work::Once(operand) if !guards.is_on_side => {
                 let operand = self.with_draws_apart(&operand);
                 self.deferred.entry(placeholder).and_modify(|it| it.work = Work::Once(operand.clone()));
                 Work::Once(tree::when(is_reached, operand))
             }
-            Work::Once(_) | Work::Set(_) => return Ok(placeholder.into()),
-            Work::Call(mut arguments, body) => {
+            Work::Call(mut arguments, body) if is_all_at_hand => {
+                let mut hazards = self.hazards(&body);
+                hazards.retain(|column| arguments.iter().all(|it| it.0 != *column));
                 arguments.iter_mut().for_each(|(_, value)| *value = tree::when(is_reached.clone(), value.clone()));
-                let hazards = self.hazards(&body, &present);
                 let subquery = self.with_arguments(plan, arguments, body)?;
-                Work::Subquery(self.masking(plan, subquery, hazards, Expr::all(of_plan)))
+                Work::Subquery(self.masking(plan, subquery, hazards, (is_reached, true)))
             }
             Work::Subquery(subquery) => {
-                let hazards = self.hazards(&subquery, &present);
-                Work::Subquery(self.masking(plan, subquery, hazards, is_reached))
+                let mut hazards = self.hazards(&subquery);
+                hazards.retain(|&column| is_at_hand(&[column]));
+                Work::Subquery(self.masking(plan, subquery, hazards, (is_reached, is_all_at_hand)))
             }
+            Work::Once(_) | Work::Call(..) | Work::Set(_) => return Ok(placeholder.into()),
         };
         let name = self.builder.names.of(placeholder).to_owned();
         let new = self.defer(&name, work);
@@ -201,14 +225,22 @@ impl QueryBinder<'_> {
         Ok(new)
     }
 
-    /// The subquery, over columns that are NULL in place of the `hazards` where it is not reached.
+    /// The subquery, over columns that are NULL in place of the `hazards` where it is not reached. If that is not enough,
+    /// and it `may_read_more` of `plan`, its quotients are NULL there too.
     fn masking(
         &mut self,
         plan: &mut Logical,
         mut subquery: Subquery,
         hazards: Vec<Column>,
-        is_reached: Expr,
+        (is_reached, may_read_more): (Expr, bool),
     ) -> Subquery {
+        if may_read_more && self.fails_despite_nulls(&subquery) {
+            let is_reached =
+                Expr::from(self.builder.compute(plan, [tree::or_else(is_reached.clone(), Expr::FALSE)])[0]);
+            tree::walk_mut(&mut subquery.plan, &mut |operator| {
+                tree::exprs_mut(operator).into_iter().for_each(|expr| guard_quotients(expr, &is_reached));
+            });
+        }
         let masked = hazards.iter().map(|&column| tree::when(is_reached.clone(), column.into())).collect_vec();
         let renaming = hazards.into_iter().zip(self.builder.compute(plan, masked)).collect();
         tree::rename(&mut subquery.plan, &renaming);
@@ -224,5 +256,33 @@ impl QueryBinder<'_> {
             let Expr::Call { args, .. } = part else { return None };
             (is_volatile(part) && !args.iter().any(is_volatile)).then(|| self.once(part.clone()))
         })
+    }
+}
+
+/// Without the computation of a scalar subquery's value, which becomes part of the expression that reads it.
+fn below_value(Subquery { plan, question }: &Subquery) -> &Logical {
+    match (plan, question) {
+        (Logical::Map { input, .. }, Question::Value(_)) => input,
+        _ => plan,
+    }
+}
+
+fn divisor_of(expr: &Expr) -> Option<&Expr> {
+    let Expr::Call { function: Function::Divide | Function::Modulo, args, .. } = expr else { return None };
+    Some(&args[1]).filter(|divisor| may_be_zero(divisor))
+}
+
+/// "Yes" is always safe.
+fn may_be_zero(divisor: &Expr) -> bool {
+    !expression::is_never_zero(&expression::fold(divisor.clone()))
+}
+
+fn guard_quotients(expr: &mut Expr, is_reached: &Expr) {
+    model::interrupt::poll();
+    let may_fail = divisor_of(expr).is_some();
+    let Expr::Call { args, .. } = expr else { return };
+    args.iter_mut().for_each(|arg| guard_quotients(arg, is_reached));
+    if may_fail {
+        *expr = tree::when(is_reached.clone(), expr.clone());
     }
 }

@@ -51,7 +51,11 @@ impl QueryBinder<'_> {
         let typed = types.iter().filter(|&&ty| ty != Type::Unknown).count();
         Ok(match Fit::of_built_in(name, &types) {
             Some(built_in) => own > built_in,
-            None => typed > 0 && own.exact_arguments() == typed && !has_exact_form(name, &types),
+            None => {
+                (typed > 0 || POLYMORPHIC.contains(&name))
+                    && own.exact_arguments() == typed
+                    && !has_exact_form(name, &types)
+            }
         })
     }
 

@@ -22,23 +22,24 @@ struct HeldBack {
 
 impl QueryBinder<'_> {
     /// Binds a WITH query, and gives the number that `read_with_query` takes.
-    pub fn holding_needs_back<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Option<usize>)> {
+    pub fn holding_needs_back<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, usize)> {
         // It could name a column of an enclosing query, whose need arises only at the first mention.
-        if !self.blocks.is_empty() {
-            return Ok((bind(self)?, None));
-        }
+        let unread = self.unread.iter().map(|(table, _)| Secured::of(table));
+        let enclosing = Vec::from_iter(unread.chain(self.column_rights.objects()).filter(|_| !self.blocks.is_empty()));
         let (number, earlier) = (self.with_needs.held_back.len(), self.resolver.needs.borrow().len());
         self.with_needs.held_back.push(HeldBack::default());
         self.with_needs.open.push(number);
         let bound = bind(self);
         self.with_needs.open.pop();
         let is_to_read = |need: &mut Need| {
-            need.privileges == Some(Privileges::SELECT) && matches!(need.object, Secured::Table(_) | Secured::View(_))
+            need.privileges == Some(Privileges::SELECT)
+                && matches!(need.object, Secured::Table(_) | Secured::View(_))
+                && !enclosing.contains(&need.object)
         };
         let bound = bound?;
         self.with_needs.held_back[number].needs =
             self.resolver.needs.borrow_mut().extract_if(earlier.., is_to_read).collect();
-        Ok((bound, Some(number)))
+        Ok((bound, number))
     }
 
     pub fn read_with_query(&mut self, number: usize) {
