@@ -61,6 +61,11 @@ const OPEN: &[(&str, &str)] = &[
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
     (
+        "SELECT count(m) FROM generate_series(0, 1) n LEFT JOIN generate_series(1, 2) m
+        ON m = CASE WHEN abs(n) > 0 THEN (SELECT sum(k / n) FROM generate_series(1, 1) k) END",
+        "1",
+    ),
+    (
         "WITH RECURSIVE r (n) AS (SELECT 1::int2 UNION ALL SELECT n * 9::int2 FROM r)
         SELECT n FROM r WHERE n > (SELECT random()) LIMIT 1",
         "1",

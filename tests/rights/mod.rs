@@ -44,7 +44,7 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     let recursive = "WITH RECURSIVE r (n) AS (SELECT id FROM hr.pay UNION SELECT n FROM r)";
     for (query, reader) in [(unread, "c"), (recursive, "r")] {
         assert_eq!(ann.row(&format!("{query} SELECT ({query} SELECT 1)")).await, "1");
-        for around in ["SELECT (@)", "SELECT * FROM (@) s", "WITH o AS (SELECT (@)) TABLE o", "@"] {
+        for around in ["SELECT (@)", "SELECT * FROM (@) s", "WITH o AS (SELECT (@)) SELECT * FROM o", "@"] {
             let sql = around.replace('@', &format!("{query} SELECT count(*) FROM {reader}"));
             assert_eq!(ann.state(&sql).await, "42501", "{sql}");
         }
