@@ -21,7 +21,7 @@ Both marks carry the collation. A query's body reads a fresh column for each arg
 ## Guards
 
 The old guards dropped every condition that could fail, so `abs(n) > 0` guarded nothing. Now such a condition becomes a column, itself computed under the guards before it, and that column is the guard.
-This is exact only where the expression is evaluated for every row of the plan, and so not for one side of an outer join, which keeps the old rule.
+In the `ON` of an outer join it is computed for all rows of its side, as the subquery is, and as PostgreSQL computes a hash key.
 
 Wrong guesses:
 

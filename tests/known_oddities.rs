@@ -27,6 +27,11 @@ const ODDITIES: &[(&str, &str)] = &[
         FROM unnest(ARRAY[0.1, 9, 0.2, 0.3]::float8[]) WITH ORDINALITY v (x, n) ORDER BY n OFFSET 1",
         "0.6000000000000001",
     ),
+    (
+        "SELECT count(m) FROM generate_series(0, 1) n LEFT JOIN generate_series(1, 2) m
+        ON m = CASE WHEN abs(n) > 0 THEN (SELECT sum(k / n) FROM generate_series(1, 1) k) END",
+        "1",
+    ),
     // It is how asyncpg sends `date.max`.
     ("SELECT 'infinity'::date", "infinity"),
 ];
@@ -61,9 +66,9 @@ const OPEN: &[(&str, &str)] = &[
     ),
     ("SELECT CASE WHEN n = 0 THEN (SELECT 1 / floor(random())::int) ELSE 7 END FROM generate_series(1, 2) n", "7"),
     (
-        "SELECT count(m) FROM generate_series(0, 1) n LEFT JOIN generate_series(1, 2) m
-        ON m = CASE WHEN abs(n) > 0 THEN (SELECT sum(k / n) FROM generate_series(1, 1) k) END",
-        "1",
+        "CREATE SEQUENCE s; SELECT CASE WHEN nextval('s') * n > 0 THEN (SELECT sum(k / n) FROM generate_series(1, 1) k) ELSE 7 END
+        FROM generate_series(0, 0) n",
+        "7",
     ),
     (
         "WITH RECURSIVE r (n) AS (SELECT 1::int2 UNION ALL SELECT n * 9::int2 FROM r)

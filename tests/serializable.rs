@@ -95,6 +95,10 @@ async fn a_writer_fails_if_a_definition_that_it_has_read_has_changed() {
         let state = one.simple_query("COMMIT").await.err().map(|error| error.code().unwrap().code().to_owned());
         assert_eq!(state.as_deref(), fails.then_some("40001"), "{read}; {meanwhile}");
     }
+    assert_eq!(one.state(&format!("{SERIALIZABLE}; SAVEPOINT p; TABLE s.new")).await, "42P01");
+    one.run("ROLLBACK TO p; INSERT INTO s.log VALUES (1)").await;
+    other.run(new_table).await;
+    assert_eq!(one.state("COMMIT").await, "40001");
     one.run(&format!("{SERIALIZABLE}; TABLE shardline.tables")).await;
     assert_eq!(one.state("INSERT INTO s.log VALUES (1)").await, "0A000");
 }

@@ -6,7 +6,7 @@
 
 **Cause.** Guards that could fail were dropped, `coalesce` was unknown, and a long argument was computed for all rows.
 
-**Fix.** [Such conditions become columns](../3550-a-call-is-one-thing.md). In the `ON` of an outer join, or beside `nextval`, a condition that can fail still guards nothing.
+**Fix.** [Such conditions become columns](../3550-a-call-is-one-thing.md). A condition that calls `nextval`, or that reads the other side of an outer join, still guards nothing.
 
 **Test.** `function_calls.slt`, `equalities`, and for what is left `more_rare_statements_give_postgresql_s_answers`.
 

@@ -42,6 +42,11 @@ impl Serial {
         Ok(())
     }
 
+    /// A name that could not be resolved tells of the catalog too, and a savepoint lets the transaction go on.
+    pub fn note_unbound(&mut self, error: &Error) {
+        self.has_read_definitions |= ["42", "3F"].iter().any(|class| error.state.as_str().starts_with(class));
+    }
+
     /// `snapshot` is without the transaction's own changes.
     pub(crate) fn premises(
         &self,

@@ -262,7 +262,8 @@ impl Session {
         self.check_not_failed()?;
         let request = self.request();
         let work = request.describe(&self.transaction, parsed, declared);
-        let described = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
+        let described = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let described = described.inspect_err(|error| self.transaction.work.serial.note_unbound(error))?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 
@@ -382,6 +383,7 @@ impl Session {
         let request = self.request();
         let work = request.execute(&mut self.transaction, parsed, parameters);
         let outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let outcome = outcome.inspect_err(|error| self.transaction.work.serial.note_unbound(error));
         let (append, mut outcome) = (self.transaction.append.take(), outcome?);
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);

@@ -264,8 +264,12 @@ impl QueryBinder<'_> {
         };
         let &[placeholder] = &self.placeholders(condition)[..] else { return Ok(None) };
         let partner = args.iter().find(|arg| self.placeholders(arg).is_empty());
-        let (Work::Subquery(Subquery { plan: subquery, question: Question::Value(value) }), Some(partner)) =
-            (&self.deferred[&placeholder].work, partner)
+        let subquery = match &self.deferred[&placeholder].work {
+            Work::Subquery(subquery) => Some(subquery),
+            Work::Call(arguments, body) => Some(body).filter(|_| arguments.is_empty()),
+            _ => None,
+        };
+        let (Some(Subquery { plan: subquery, question: Question::Value(value) }), Some(partner)) = (subquery, partner)
         else {
             return Ok(None);
         };

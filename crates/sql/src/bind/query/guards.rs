@@ -37,7 +37,7 @@ impl QueryBinder<'_> {
 
     /// `condition` is evaluated for pairs of rows, of which `side` has one half.
     pub fn guard_on_side(&mut self, side: &mut Logical, condition: &mut Expr) -> Result<()> {
-        self.guard(side, condition, &Guards { conditions: Vec::new(), are_exact: false, is_on_side: true })
+        self.guard(side, condition, &Guards { conditions: Vec::new(), are_exact: true, is_on_side: true })
     }
 
     fn guard(&mut self, plan: &mut Logical, expr: &mut Expr, guards: &Guards) -> Result<()> {
@@ -49,7 +49,7 @@ impl QueryBinder<'_> {
             &mut Expr::Column(placeholder) => return self.guarded(plan, placeholder, guards).map(|new| *expr = new),
             Expr::Literal(..) => return Ok(()),
         };
-        if guards.are_exact {
+        if guards.are_exact && !guards.is_on_side {
             self.compute_common_operands(plan, args, guards)?;
         }
         let is_not_true = |condition: Expr| tree::not(tree::or_else(condition, Expr::FALSE));
@@ -97,7 +97,10 @@ impl QueryBinder<'_> {
     /// An operand that decides whether others are reached, in a form that cannot fail. It may become a column for that.
     fn as_guard(&mut self, plan: &mut Logical, operand: &mut Expr, guards: &Guards) -> Result<Option<Expr>> {
         if !self.is_harmless(operand) {
-            if !guards.are_exact || self.draws_for(operand) {
+            let present = tree::delivered(plan);
+            let is_elsewhere = |expr: &Expr| self.reads(expr).iter().any(|it| !present.contains(it));
+            let needs_pair = guards.is_on_side && (is_elsewhere(operand) || guards.conditions.iter().any(is_elsewhere));
+            if !guards.are_exact || needs_pair || self.draws_for(operand) {
                 return Ok(None);
             }
             let value = self.resolve_as_it_is(plan, operand.clone())?;

@@ -190,8 +190,7 @@ impl QueryBinder<'_> {
             plan = Logical::Limit { input: Box::new(plan), order, offset: 0, count: Some(1) };
         }
         let subquery = Subquery { plan, question: Question::Value(fields[0].column) };
-        let work = if computed.is_empty() { Work::Subquery(subquery) } else { Work::Call(computed, subquery) };
-        Ok(self.defer(call.function.function_name(), work))
+        Ok(self.defer(call.function.function_name(), Work::Call(computed, subquery)))
     }
 
     fn rows_of_body(&mut self, call: &Called, body: &ast::Query) -> Result<Rows> {
