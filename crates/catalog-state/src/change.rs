@@ -251,6 +251,8 @@ pub enum Premise {
     ReadableLater(TableId),
     /// No role, no schema, and nothing that `pg_catalog` lists in one, has been made, changed or dropped. Temporary ones do not count.
     SameDefinitions,
+    /// The user of this name and id has not been dropped, and has at least these rights in the whole cluster.
+    UserHas(String, model::role::RoleId, model::Right),
 }
 
 /// One step in moving or repairing replicas.

@@ -1,7 +1,7 @@
 use access::Login;
-use catalog::Ticket;
+use catalog::{Premise, Ticket};
 use coordinator::{Scope, TemporarySchema, Transaction, View};
-use model::{Error, Result, Right, SqlState};
+use model::{ClusterVersion, Error, Result, Right, SqlState};
 use system::{Caller, Listing};
 
 use crate::Engine;
@@ -13,6 +13,9 @@ pub struct UserTransaction {
     listing: Option<Listing>,
     /// The most that its statements have needed.
     right: Option<Right>,
+    pub relied: access::Relied,
+    /// It has a statement that changes rights, which the audit record must have before anybody hears of the commit.
+    pub changes_rights: bool,
     /// It has changed a table of which its role may not read every row.
     pub has_written_blindly: bool,
     /// Its present statement is all of it, and so may commit outside the cluster.
@@ -25,7 +28,16 @@ impl UserTransaction {
     pub fn new(temporary: &TemporarySchema) -> Self {
         let mut work = Transaction::default();
         work.temporary = temporary.clone();
-        Self { work, listing: None, right: None, has_written_blindly: false, is_one_statement: false, append: None }
+        Self {
+            work,
+            listing: None,
+            right: None,
+            relied: Default::default(),
+            changes_rights: false,
+            has_written_blindly: false,
+            is_one_statement: false,
+            append: None,
+        }
     }
 
     /// As `Transaction::view`.
@@ -65,12 +77,33 @@ impl UserTransaction {
         Ok(())
     }
 
+    /// Before a commit that its client has asked for after the last statement, and so perhaps after somebody's REVOKE.
+    /// The catalog checks the user's own rights, and `commit` the privileges, for which this node must be up to date.
+    pub async fn hear_of_revokes(&mut self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        let Some(right) = self.right.filter(|_| self.work.is_writing()) else { return Ok(()) };
+        let latest = engine.catalog().latest();
+        if let Some(id) = login.user_id().filter(|_| latest.cluster_version() >= ClusterVersion::V10) {
+            self.work.of_user = Some(Premise::UserHas(login.name().into(), id, right));
+        }
+        if !self.relied.is_empty() {
+            engine.coordinator.catch_up(&scope.user).await?;
+        }
+        Ok(())
+    }
+
     pub async fn commit(self, engine: &Engine, login: &Login, scope: &Scope) -> Result<()> {
+        if self.changes_rights {
+            engine.system.history.save_audit().await?;
+        }
         if let Some(right) = self.right.filter(|_| self.work.is_writing()) {
             login.require(engine.authenticator(), right)?;
+            if let Some(pinned) = self.work.pinned() {
+                model::interrupt::caught(|| self.relied.check(pinned, &engine.catalog().latest()))??;
+            }
         }
         let tell = self.teller();
         if let Some(append) = self.append {
+            login.require(engine.authenticator(), self.right.unwrap_or(Right::None))?;
             Box::pin(append.commit()).await?;
         }
         self.work.commit(scope).await.map_err(tell)

@@ -50,6 +50,8 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
         Premise::SameUsers(origins) => return check_users(rows, origins, since),
         Premise::SameActions(id) => return check_actions(rows, *id, since),
         Premise::SameDefinitions => return check_definitions(rows, since),
+        // Users are not among the rows: see `rights::check_user`.
+        Premise::UserHas(..) => return Ok(()),
     };
     let Some((.., now)) = objects::entry(rows, &key, NEWEST)?.filter(|(_, made, _)| *made > since) else {
         return Ok(());
@@ -78,6 +80,7 @@ pub(super) fn check(rows: &Rows, premise: &Premise, since: Version) -> Result<()
             | Premise::NotDropped(_)
             | Premise::SameUsers(_)
             | Premise::SameActions(_)
+            | Premise::UserHas(..)
             | Premise::NoViewQuotes(_)
             | Premise::NothingQuotes(_)
             | Premise::SameDefinitions,

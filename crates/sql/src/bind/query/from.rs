@@ -8,7 +8,9 @@ use model::{
 use sqlparser::ast;
 
 use super::{
-    QueryBinder, Rows, fail,
+    QueryBinder, Rows,
+    column_rights::withheld,
+    fail,
     function::{arguments, built_in},
     json::RECORD_FUNCTIONS,
     refuse,
@@ -164,7 +166,7 @@ impl QueryBinder<'_> {
                     columns.into_iter().partition(|it| self.may_scan(&need, it.0));
                 let mut plan = self.visible_rows(table, label.clone(), scanned)?;
                 if !others.is_empty() {
-                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, tree::null(own.ty))).collect());
+                    plan = tree::map(plan, others.into_iter().map(|(_, own)| (own, withheld(own.ty, name))).collect());
                 }
                 self.labelled(plan, fields, label, alias)?
             }
@@ -191,7 +193,7 @@ impl QueryBinder<'_> {
                 // A partition's columns may have been renamed since this text was written.
                 izip!(&mut rows.outputs, &source.columns).for_each(|((now, _), then)| now.clone_from(then));
                 for (_, (_, value)) in rows.outputs.iter_mut().enumerate().filter(|it| !self.may_scan(&need, it.0)) {
-                    *value = tree::null(value.ty());
+                    *value = withheld(value.ty(), name);
                 }
                 self.relation(rows, &name.name, alias)?
             }
