@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use expression::Constraint;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use model::{
     Column, Distribution, Expr, Table, TableId, Type,
     acl::{Kind, Privileges},
@@ -25,6 +25,13 @@ pub struct ColumnRights {
     written: BTreeSet<(TableId, Privileges, usize)>,
     /// The kinds of write whose columns are all in `written`.
     listed: BTreeSet<(TableId, Privileges)>,
+}
+
+impl ColumnRights {
+    /// Those with columns that the text may still name.
+    pub fn objects(&self) -> impl Iterator<Item = Secured> {
+        self.unnamed.iter().map(|(_, need)| &need.object).dedup().cloned()
+    }
 }
 
 impl QueryBinder<'_> {
