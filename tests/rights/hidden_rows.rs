@@ -186,10 +186,11 @@ async fn a_cast_that_overflows_fails_only_for_a_row_that_gets_to_it() {
     let admin = cluster.connect(1).await;
     admin.run(PAY).await;
     // A comparison with a constant could be decided by a file's bounds, without the cast.
-    let query = "SELECT count(*) FROM pay JOIN leads USING (team) WHERE salary::numeric(6, 2) > id / 2 + 25";
+    let query = "SELECT count(*) FROM (SELECT * FROM pay WHERE NOT EXISTS (SELECT FROM closed WHERE team = pay.team)) p
+        WHERE salary::numeric(6, 2) >= id";
     admin.run("DELETE FROM pay WHERE id > 100").await;
-    assert_eq!(admin.row(query).await, "50");
-    admin.run("INSERT INTO leads VALUES (0, 0, 'ann')").await;
+    assert_eq!(admin.row(query).await, "100");
+    admin.run("DELETE FROM closed").await;
     assert_eq!(admin.state(query).await, "22003");
-    assert_eq!(admin.state("SELECT count(*) FROM mine WHERE extract(year FROM until) > 0").await, "0A000");
+    assert_eq!(admin.state("SELECT count(*) FROM open WHERE extract(year FROM until) > 0").await, "0A000");
 }
