@@ -23,6 +23,7 @@ use transport::{Service, Transport};
 use crate::{
     HistoryMark,
     directory::Directory,
+    expiry::Reading,
     history::other_history,
     protocol::{Answer, Request, SMALL_REQUEST_BYTES},
 };
@@ -55,13 +56,27 @@ pub struct Client {
     silent: Mutex<Option<NodeId>>,
     /// When a request that needs a majority was first made, since the last answer to one.
     unanswered_since: Mutex<Option<Instant>>,
+    leaders_clock: Mutex<Option<Reading>>,
 }
 
 impl Client {
     pub fn new(me: NodeId, transport: Transport, directory: Arc<Directory>) -> Self {
         let (leader, source, detour_began, silent, unanswered_since) = Default::default();
-        let (seen, halted, is_lost) = Default::default();
-        Self { me, transport, directory, seen, halted, is_lost, leader, source, detour_began, silent, unanswered_since }
+        let (seen, halted, is_lost, leaders_clock) = Default::default();
+        Self {
+            me,
+            transport,
+            directory,
+            seen,
+            halted,
+            is_lost,
+            leader,
+            source,
+            detour_began,
+            silent,
+            unanswered_since,
+            leaders_clock,
+        }
     }
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
@@ -125,6 +140,14 @@ impl Client {
                         untried.extend(leader);
                         continue;
                     }
+                    Some(Answer::Clock(now)) => {
+                        *self.leaders_clock.lock() = Some(Reading::of(now));
+                        if tried.iter().filter(|&&it| it == voter).count() <= 2 {
+                            second_chance = Some(voter);
+                            untried.push(voter);
+                        }
+                        continue;
+                    }
                     None => {
                         answered.lock().take_if(|last| *last == voter);
                         *self.silent.lock() = Some(voter);
@@ -185,7 +208,8 @@ impl Client {
     async fn send(&self, voter: NodeId, request: &Request) -> Result<Result<Option<Answer>>, Elapsed> {
         let (mut sender, mut receiver) = self.transport.open(voter, request.service()).split();
         let first = async {
-            let message = model::encode(request);
+            let expiry = || self.leaders_clock.lock().map(|clock| clock.expiry(Deadline::current().left()));
+            let message = model::encode(request.expiring_at(expiry).as_ref().unwrap_or(request));
             if message.len() > SMALL_REQUEST_BYTES && request.service() == Service::Catalog {
                 sender.send(Bytes::new()).await?;
             }

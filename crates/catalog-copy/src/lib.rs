@@ -12,6 +12,7 @@
 pub mod claim;
 pub mod client;
 mod directory;
+pub mod expiry;
 mod follower;
 pub mod greetings;
 pub mod history;

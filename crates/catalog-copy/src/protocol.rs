@@ -1,6 +1,6 @@
 //! What nodes ask of the catalog.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use catalog_state::{
@@ -13,7 +13,7 @@ use model::{ClusterVersion, Error, NodeId, Result, TableId, Version};
 use serde::{Deserialize, Serialize};
 use transport::Service;
 
-use crate::HistoryMark;
+use crate::{HistoryMark, expiry::Moment};
 
 /// A longer request is announced by an empty message, and not read until it has a permit. Shorter ones pass it.
 pub const SMALL_REQUEST_BYTES: usize = 64 << 10;
@@ -79,6 +79,9 @@ pub enum Request {
     Began { version: Version, table: TableId },
     /// From the leader to any voter, for its clock and its free space. It needs `ClusterVersion::V10`.
     Gauges,
+    /// As `Propose`, but the leader answers with its `Clock` unless that is before the moment, which the client fills in
+    /// for each call. It needs `ClusterVersion::V10`.
+    ProposeBefore(Option<Moment>, Arc<Command>),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -92,6 +95,8 @@ pub enum Answer {
     },
     /// From the leader: the sender has seen a version that the catalog does not have.
     OtherHistory,
+    /// From the leader, which has not taken this call's proposal.
+    Clock(Moment),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -114,6 +119,31 @@ impl Request {
         match version >= ClusterVersion::V7 {
             true => Self::RenewEach { pins, intents },
             false => Self::Renew { oldest_pin: pins.into_iter().min(), intents },
+        }
+    }
+
+    /// Proposes a command that must not take effect once the sender has given up, as far as a cluster of this version can.
+    pub fn proposal(command: Command, version: ClusterVersion) -> Self {
+        match version >= ClusterVersion::V10 {
+            true => Self::ProposeBefore(None, Arc::new(command)),
+            false => Self::Propose(command),
+        }
+    }
+
+    /// None unless this is a request that expires.
+    pub(crate) fn expiring_at(&self, expiry: impl FnOnce() -> Option<Moment>) -> Option<Self> {
+        match self {
+            Self::After(seen, request) => Some(Self::After(*seen, Box::new(request.expiring_at(expiry)?))),
+            Self::ProposeBefore(_, command) => Some(Self::ProposeBefore(expiry(), command.clone())),
+            _ => None,
+        }
+    }
+
+    pub fn postpone_expiry(&mut self, by: Duration) {
+        match self {
+            Self::After(_, request) => request.postpone_expiry(by),
+            Self::ProposeBefore(Some(expiry), _) => expiry.since_start += by,
+            _ => {}
         }
     }
 
@@ -140,6 +170,7 @@ impl Request {
                 Self::Pin { .. }
                     | Self::PinAndPull { .. }
                     | Self::Propose(_)
+                    | Self::ProposeBefore(..)
                     | Self::Renew { .. }
                     | Self::RenewEach { .. }
                     | Self::LatestIncarnation
@@ -151,7 +182,7 @@ impl Request {
     pub fn is_proposal(&self) -> bool {
         match self {
             Self::After(_, request) => request.is_proposal(),
-            _ => matches!(self, Self::Propose(_)),
+            _ => matches!(self, Self::Propose(_) | Self::ProposeBefore(..)),
         }
     }
 
@@ -182,6 +213,7 @@ impl Request {
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)
+            | Self::ProposeBefore(..)
             | Self::Writes
             | Self::WritesAndReadable
             | Self::Ballast

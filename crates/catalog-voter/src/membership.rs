@@ -285,6 +285,7 @@ impl Membership {
             tickets,
             transfers,
             draw,
+            steady_clock: catalog_copy::expiry::SteadyClock::start(draw),
             compared,
             free_space: Mutex::default(),
         });

@@ -2,6 +2,7 @@ use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 
 use catalog_copy::{
     HistoryMark, TicketLimits,
+    expiry::SteadyClock,
     protocol::{Answer, Pinned, Request, Writes},
     rounds::Rounds,
 };
@@ -63,6 +64,7 @@ pub struct Voter {
     pub(crate) transfers: Arc<Transfers>,
     /// For each `Proposal`.
     pub(crate) draw: u64,
+    pub(crate) steady_clock: SteadyClock,
     /// The last leader whose history this voter has compared with its own.
     pub(crate) compared: Mutex<Option<Vote>>,
     /// That of its disk, a moment ago.
@@ -265,14 +267,11 @@ impl Voter {
                 let readable = self.machine.applied().borrow().readable.clone();
                 Answer::done(&(self.writes(), &*readable))
             }
-            Request::Propose(command) => {
-                let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
-                let outcome = self.write(command).await.ok()?;
-                if let Some(node) = returning {
-                    self.office.lock().judge.hear(node, Evidence::Starting);
-                }
-                Answer::of(outcome)
+            Request::Propose(command) => self.take_proposal(command).await?,
+            Request::ProposeBefore(Some(expiry), command) if self.steady_clock.is_before(expiry) => {
+                self.take_proposal(Arc::unwrap_or_clone(command)).await?
             }
+            Request::ProposeBefore(..) => Answer::Clock(self.steady_clock.now()),
             Request::Renew { oldest_pin, intents } => {
                 // A deposed leader must not swallow renewals that its successor is waiting for.
                 self.confirmer.is_current().await.then_some(())?;
@@ -301,6 +300,15 @@ impl Voter {
                 return None;
             }
         })
+    }
+
+    async fn take_proposal(&self, command: Command) -> Option<Answer> {
+        let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+        let outcome = self.write(command).await.ok()?;
+        if let Some(node) = returning {
+            self.office.lock().judge.hear(node, Evidence::Starting);
+        }
+        Some(Answer::of(outcome))
     }
 
     /// With the small commits that lead up to its version. None unless a majority confirms that this voter leads.

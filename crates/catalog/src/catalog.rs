@@ -508,8 +508,9 @@ impl Catalog {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {
-        command.check_allowed_in(self.node.follower.latest().cluster_version())?;
-        self.node.client.ask(Request::Propose(command)).await
+        let cluster_version = self.node.follower.latest().cluster_version();
+        command.check_allowed_in(cluster_version)?;
+        self.node.client.ask(Request::proposal(command, cluster_version)).await
     }
 }
 

@@ -9,7 +9,7 @@ use model::{Result, Version};
 use timeouts::VOTER_ANSWER;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 /// Answers up to this size do not count against `UNSENT_BYTES`, so the feed of small writes never waits for it.
@@ -80,17 +80,21 @@ impl RequestLimiter {
         mut progress: impl Stream<Item = ()> + Unpin,
     ) -> Bytes {
         let served = async {
+            let (arrived, mut queued) = (Instant::now(), Duration::ZERO);
             let (permit, message) = match first.is_empty() {
                 true => {
                     let permit = while_progressing(&mut progress, self.proposals.acquire()).await?;
+                    queued = arrived.elapsed();
                     (permit.ok(), timeout(VOTER_ANSWER, second).await.ok()?.ok()??)
                 }
                 false => (None, first),
             };
-            let request = match model::decode::<Request>(&message) {
+            let mut request = match model::decode::<Request>(&message) {
                 Ok(request) => request,
                 Err(error) => return Some(model::encode(&Err::<Answer, _>(error))),
             };
+            // Or a long queue would take nothing. A call that waits here ends with its connection.
+            request.postpone_expiry(queued);
             let is_counted = request.is_proposal() && permit.is_none();
             let counted = if is_counted { message.len().saturating_sub(UNCOUNTED_BYTES) } else { 0 };
             let _share = self.small_proposals.try_acquire_many(counted as u32).ok()?;

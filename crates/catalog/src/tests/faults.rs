@@ -413,3 +413,23 @@ async fn a_running_node_takes_its_place_back_from_a_late_join_at_its_address() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn a_commit_that_reaches_the_leader_after_its_deadline_takes_no_effect() {
+    let cluster = Cluster::start(2).await;
+    let (leader, table) = (cluster.leader().await, cluster.create_table(0, "orders").await);
+    let writer = cluster.node(1 - leader);
+    cluster.load(1 - leader, &table).await.unwrap();
+    let confirmed = cluster.count(leader, &table).await.unwrap();
+    let intent = writer.begin_write().await.unwrap();
+    let segment = super::segment(intent.id(), table.id, &writer.latest().shard_map().shards[0]);
+    let mut commit = Box::pin(writer.commit(&intent, super::add(writer, vec![segment])));
+    let paused = cluster.pause(leader);
+    // The call is left open, as is one whose cancellation is held up behind it.
+    let patience = Duration::from_millis(500);
+    assert!(timeouts::Deadline::with_left(patience).within(async { futures::poll!(&mut commit) }).await.is_pending());
+    tokio::time::sleep(2 * patience).await;
+    drop(paused);
+    cluster.load(1 - leader, &table).await.unwrap();
+    assert_eq!(cluster.count(leader, &table).await.unwrap(), 2 * confirmed);
+}
