@@ -6,7 +6,7 @@ import duckdb
 import psycopg
 import pytest
 
-QUERIES = 40
+QUERIES = 75
 
 
 def value(rng, most):
