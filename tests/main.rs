@@ -108,6 +108,7 @@ mod unwell;
 mod upgrades;
 mod users;
 mod versions;
+mod voters_room;
 mod whole_backups;
 mod whole_loads;
 mod writes;

@@ -43,6 +43,14 @@ async fn no_statement_reaches_a_table_that_was_not_granted() {
     assert_eq!(ann.row("SELECT * FROM hr.total").await, "30");
     let unread = "WITH a AS MATERIALIZED (SELECT 1 / (id - 1) FROM hr.pay), b AS (TABLE mine), c AS (SELECT FROM a, b)";
     assert_eq!(ann.row(&format!("{unread} SELECT 1")).await, "1");
+    let recursive = "WITH RECURSIVE r (n) AS (SELECT id FROM hr.pay UNION SELECT n FROM r)";
+    for (query, reader) in [(unread, "c"), (recursive, "r")] {
+        assert_eq!(ann.row(&format!("{query} SELECT ({query} SELECT 1)")).await, "1");
+        for around in ["SELECT (@)", "SELECT * FROM (@) s", "WITH o AS (SELECT (@)) SELECT * FROM o", "@"] {
+            let sql = around.replace('@', &format!("{query} SELECT count(*) FROM {reader}"));
+            assert_eq!(ann.state(&sql).await, "42501", "{sql}");
+        }
+    }
     for reader in [
         "SELECT FROM a",
         "SELECT FROM b",
@@ -195,4 +203,15 @@ async fn a_backup_holds_roles_owners_and_grants() {
     let ann = log_in(&new, 1, "ann", "pw").await.unwrap();
     assert_eq!([ann.row("SELECT * FROM total").await, ann.state("SELECT * FROM pay").await], ["30", "42501"]);
     new.connect(1).await;
+}
+
+#[tokio::test]
+async fn drop_owned_revokes_the_grants_on_locations() {
+    let (cluster, dir) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+    let (admin, ann) = with_roles(&cluster).await;
+    let path = dir.path().display();
+    admin.run(&format!("CREATE LOCATION lake URL '{path}'; GRANT ALL ON LOCATION lake TO ann")).await;
+    ann.run(&format!("COPY (SELECT 1 AS a) TO '{path}/before'")).await;
+    admin.run("DROP OWNED BY ann").await;
+    assert_eq!(ann.state(&format!("COPY (SELECT 1 AS a) TO '{path}/after'")).await, "42501");
 }

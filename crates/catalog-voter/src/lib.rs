@@ -43,6 +43,7 @@ mod register;
 #[cfg(test)]
 mod replay_tests;
 mod safeguard;
+mod shrinking;
 mod slowness;
 mod standby;
 mod standby_file;

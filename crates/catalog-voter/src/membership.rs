@@ -287,6 +287,7 @@ impl Membership {
             tickets,
             transfers,
             draw,
+            steady_clock: catalog_copy::expiry::SteadyClock::start(draw),
             compared,
             free_space: Mutex::default(),
         });
@@ -303,6 +304,7 @@ impl Membership {
             _ = self.absence.until_absent() => Ok(()),
             result = voter.machine.disk.scrub(node.limits.scrub_every) => result,
             result = voter.keep_checkpointing() => result,
+            result = voter.keep_shrinking(&self.dir) => result,
             () = pass_on_versions(node, &voter) => Ok(()),
         }
     }

@@ -123,6 +123,11 @@ impl Catalog {
         self.host.repeat_notice().await
     }
 
+    /// Only the first call counts.
+    pub fn witness_appointments(&self, witness: crate::host::Witness) {
+        self.host.witness.get_or_init(|| witness);
+    }
+
     pub fn me(&self) -> NodeId {
         self.node.id
     }
@@ -508,8 +513,9 @@ impl Catalog {
     }
 
     pub(crate) async fn propose(&self, command: Command) -> Result<u64> {
-        command.check_allowed_in(self.node.follower.latest().cluster_version())?;
-        self.node.client.ask(Request::Propose(command)).await
+        let cluster_version = self.node.follower.latest().cluster_version();
+        command.check_allowed_in(cluster_version)?;
+        self.node.client.ask(Request::proposal(command, cluster_version)).await
     }
 }
 

@@ -183,6 +183,7 @@ impl Session {
             now,
             statement_start: self.requested_micros.max(now),
             literal_clock: None,
+            described_as_of: None,
             decimals: self.settings.decimals,
             last_values: self.last_values.clone(),
             enums: Default::default(),
@@ -245,6 +246,11 @@ impl Session {
         self.inspect(parsed, declared).await.inspect_err(|_| self.fail())
     }
 
+    /// The columns of a query that `is_dated_by_parameter`, which depend on the values.
+    pub async fn describe_with(&mut self, parsed: &Parsed, values: &[(Value, Type)]) -> Result<Description> {
+        self.describe_as(parsed, Parameters::Values(values)).await.inspect_err(|_| self.fail())
+    }
+
     /// As `describe`, but an error leaves the transaction as it is.
     pub async fn inspect(&mut self, parsed: &Parsed, declared: &[Option<Type>]) -> Result<Description> {
         if let Some(command) = parsed.session_command() {
@@ -260,10 +266,15 @@ impl Session {
                 columns,
             });
         }
+        self.describe_as(parsed, Parameters::Declared(declared)).await
+    }
+
+    async fn describe_as(&mut self, parsed: &Parsed, parameters: Parameters<'_>) -> Result<Description> {
         self.check_not_failed()?;
         let request = self.request();
-        let work = request.describe(&self.transaction, parsed, declared);
-        let described = request.caller.scope.guard(in_turn(catch_panic(work))).await?;
+        let work = request.describe(&self.transaction, parsed, parameters);
+        let described = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let described = described.inspect_err(|error| self.transaction.work.serial.note_unbound(error))?;
         Ok(Description { columns: described.columns.filter(|_| parsed.declares().is_none()), ..described })
     }
 
@@ -342,6 +353,12 @@ impl Session {
         self.transaction.work.is_interactive |= self.transaction.work.is_writing();
     }
 
+    /// As `note_acknowledged`, if the client has yet to ask for the commit.
+    pub fn note_flushed(&mut self) {
+        self.note_acknowledged();
+        self.transaction.commits_later |= self.transaction.work.is_writing();
+    }
+
     /// Whether `end_batch` would commit a write.
     pub fn batch_writes(&self) -> bool {
         matches!(self.block, Block::Batch) && self.transaction.work.is_writing()
@@ -383,6 +400,7 @@ impl Session {
         let request = self.request();
         let work = request.execute(&mut self.transaction, parsed, parameters);
         let outcome = request.caller.scope.guard(in_turn(catch_panic(work))).await;
+        let outcome = outcome.inspect_err(|error| self.transaction.work.serial.note_unbound(error));
         let (append, mut outcome) = (self.transaction.append.take(), outcome?);
         self.transaction.work.count_changes(&self.memory)?;
         outcome = self.engine.while_allowed(&self.login, outcome);

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use expression::Constraint;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use model::{
     Column, Distribution, Expr, Table, TableId, Type,
     acl::{Kind, Privileges},
@@ -14,7 +14,6 @@ use super::{QueryBinder, scope::Field};
 use crate::{
     bind::resolve::Named,
     lower::tree,
-    parse::Name,
     rights::{Extent, Need, Secured},
 };
 
@@ -26,6 +25,13 @@ pub struct ColumnRights {
     written: BTreeSet<(TableId, Privileges, usize)>,
     /// The kinds of write whose columns are all in `written`.
     listed: BTreeSet<(TableId, Privileges)>,
+}
+
+impl ColumnRights {
+    /// Those with columns that the text may still name.
+    pub fn objects(&self) -> impl Iterator<Item = Secured> {
+        self.unnamed.iter().map(|(_, need)| &need.object).dedup().cloned()
+    }
 }
 
 impl QueryBinder<'_> {
@@ -95,7 +101,7 @@ impl QueryBinder<'_> {
 
 /// What stands for a column that the role may not read. Naming it adds a need that is not met, and the planner drops what
 /// nothing reads. So it is computed only if some syntax has used it unnoted, which must then give no answer.
-pub fn withheld(ty: Type, relation: &Name) -> Expr {
-    let refusal = format!("permission denied for table {}", relation.name);
+pub fn withheld(ty: Type, relation: &str) -> Expr {
+    let refusal = format!("permission denied for table {relation}");
     expression::checked(tree::null(ty), Constraint::Policy, vec![(Expr::FALSE, refusal)])
 }
