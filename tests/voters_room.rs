@@ -81,3 +81,25 @@ async fn a_partition_can_be_dropped_on_full_disks() {
     leave_free(&cluster, 100);
     known_bug::shows("a partition can be dropped on full disks", client.simple_query("DROP TABLE old").await.is_ok());
 }
+
+#[tokio::test]
+async fn clones_of_a_fresh_table_share_the_files_of_its_flush() {
+    let cluster = Cluster::start(3).await;
+    let client = cluster.connect(1).await;
+    for (name, distributed) in [("hashed", "BY (k)"), ("replicated", "REPLICATED")] {
+        client.run(&format!("CREATE TABLE {name} (k int, v int) DISTRIBUTED {distributed}")).await;
+        client.run(&format!("INSERT INTO {name} SELECT k, 1 FROM generate_series(1, 500) k")).await;
+        client.run(&format!("DELETE FROM {name} WHERE k = 500")).await;
+        for number in 0..20 {
+            client.run(&format!("CREATE TABLE {name}{number} CLONE {name}")).await;
+        }
+        client.run(&format!("UPDATE {name}1 SET v = 2 WHERE k = 1; ALTER TABLE {name}2 DROP COLUMN v")).await;
+    }
+    tokio::time::sleep(Duration::from_secs(25)).await;
+    eventually("few files are left", async || (1..80).contains(&cluster.segments(1).len())).await;
+    for name in ["hashed", "replicated"] {
+        client.run(&format!("DELETE FROM {name}3 WHERE k <= 9; DELETE FROM {name} WHERE k = 1")).await;
+        let sums = ["", "0", "1", "3"].map(|number| format!("(SELECT sum(v) FROM {name}{number})")).join(", ");
+        assert_eq!(client.row(&format!("SELECT {sums}, (SELECT count(*) FROM {name}2)")).await, "498|499|500|490|499");
+    }
+}

@@ -140,9 +140,23 @@ impl Story {
                 FREE_BYTES.lock().clear();
                 self.cluster.run_for(Duration::from_secs(10));
             }
+            7 => self.drop_on_full_disks(),
             6 => self.cluster.run_for(Duration::from_secs(40)),
             _ => {}
         }
+    }
+
+    /// What is left of the reserve is for the drop alone.
+    fn drop_on_full_disks(&mut self) {
+        self.run("CREATE TABLE victim AS SELECT generate_series(1, 100) AS k");
+        let dirs = self.cluster.machines().into_iter().map(|it| self.cluster.dir_of(it).into());
+        FREE_BYTES.lock().extend(dirs.map(|dir| (dir, SMALL_DISK_BYTES / 64)));
+        self.cluster.run_for(Duration::from_secs(2));
+        assert_eq!(self.cluster.execute(1, "CREATE TABLE copy CLONE victim").unwrap_err().state, SqlState::DISK_FULL);
+        self.run("DROP TABLE victim");
+        assert_eq!(self.run("SELECT count(*) FROM shardline.past_states WHERE name = 'victim'"), [[Value::Int(0)]]);
+        FREE_BYTES.lock().clear();
+        self.cluster.run_for(Duration::from_secs(10));
     }
 
     /// Another commit overtakes it, well after a moment at which neither had been made.

@@ -32,7 +32,7 @@ fn cloning(source: TableId, id: TableId) -> Vec<Change> {
 }
 
 #[test]
-fn clones_store_no_inlined_commit_again_and_the_last_reader_frees_each() {
+fn clones_store_and_flush_no_inlined_commit_again_and_the_last_reader_frees_each() {
     for seed in 0..20 {
         let (mut bench, mut random) = (newest(), StdRng::seed_from_u64(seed));
         // The unflushed commits of each table, and the size of each of those.
@@ -49,7 +49,18 @@ fn clones_store_no_inlined_commit_again_and_the_last_reader_frees_each() {
                     let flushed = Vec::from_iter(commits.drain(..random.random_range(1..=commits.len())));
                     let (count, through) = (flushed.len() as u64, flushed[flushed.len() - 1]);
                     let tally = catalog_state::Tally { rows: count, deleted: 0, bytes: count * bytes };
-                    bench.write(|_| vec![Change::Flush { table, after: unflushed.after, through, tally }]).unwrap();
+                    let (flush, shard) =
+                        (Change::Flush { table, after: unflushed.after, through, tally }, bench.shard());
+                    let file = |intent| Segment { rows: count, ..segment(intent, table, &shard) };
+                    let before = bench.followed();
+                    bench.write(|intent| [add(&file(intent)), vec![flush]].concat()).unwrap();
+                    let after = bench.followed();
+                    for (&other, theirs) in &mut tables {
+                        assert_eq!(before.rows(other), after.rows(other));
+                        let is_flushed = before.unflushed(other) != after.unflushed(other);
+                        assert_eq!(is_flushed, theirs.starts_with(&flushed), "seed {seed}");
+                        theirs.drain(..if is_flushed { flushed.len() } else { 0 });
+                    }
                 }
                 7 => {
                     bench.write(|_| vec![Change::Truncate(table)]).unwrap();

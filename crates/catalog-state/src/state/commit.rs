@@ -19,7 +19,7 @@ use super::{
     objects::{self, NEWEST, Object, ObjectKey, Objects, Overlay},
     premises, removals,
     rows::Rows,
-    stages,
+    shared_flush, stages,
 };
 use crate::{
     Change, Churn, Inlined, IntentId, KeyClaim, Limits, Overlaps, Segment, SegmentId, TextDigest,
@@ -62,6 +62,8 @@ pub(super) struct Commit<'a> {
     /// The draft does not show these if it has made others of their names.
     pub dropped_views: BTreeSet<FullName>,
     pub drops: Drops,
+    /// Only the pass that writes fills it.
+    flush: shared_flush::Flush,
     /// A compaction, a cut or a flush, which leaves the rows as they are.
     is_upkeep: bool,
     /// Then the rows of what it adds need not equal those that are listed for what it removes.
@@ -108,6 +110,7 @@ impl<'base> Commit<'base> {
             cleared,
             dropped_views,
             drops: Drops::default(),
+            flush: Default::default(),
             is_upkeep: false,
             replaces_part: false,
             last_table: None,
@@ -142,6 +145,8 @@ impl<'base> Commit<'base> {
             }
             self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         }
+        mem::take(&mut self.flush).share(rows, &mut self.draft)?;
+        self.draft.edits.drain(..).try_for_each(|edit| write(rows, edit))?;
         let version = self.version();
         inlined::note_vectors(rows, &mut self.draft, version)?;
         for (counter, change) in &self.inherited_counts {
@@ -301,6 +306,7 @@ impl<'base> Commit<'base> {
             Change::Inline { inlined, checked } => self.inline(rows, inlined, checked)?,
             Change::Flush { table, after, through, tally } => {
                 inlined::flush(rows, &mut self.draft, table, (after, through), tally)?;
+                self.flush.of = self.has_passed.then_some((table, (after, through), tally));
                 derived::count(rows, &mut self.draft.objects, table, tally.into())?
             }
             Change::Bookmark { name, old, new } => log::set_bookmark(rows, &mut self.draft.objects, name, old, new)?,
@@ -424,6 +430,9 @@ impl<'base> Commit<'base> {
             let (added, deleted) =
                 if segment.kind == SegmentKind::Deletions { (0, segment.rows) } else { (segment.rows, 0) };
             derived::count(rows, &mut self.draft.objects, segment.table, Churn { added, deleted })?;
+        }
+        if self.has_passed && self.is_upkeep && self.flush.segments.len() <= shared_flush::MOST_LISTINGS / 2 {
+            self.flush.segments.push((manifest, segment.clone()));
         }
         self.draft.edits.push(Edit::Add(manifest, segment));
         Ok(())

@@ -54,11 +54,40 @@ pub(super) fn lend(
     Unflushed { after, written, .. }: Unflushed,
     is_replicated: bool,
 ) -> io::Result<()> {
-    let mut all = loans(rows, Space::Borrowed, source)?;
+    sources(rows, source, after, written)?
+        .into_iter()
+        .try_for_each(|loan| Loan { borrower, is_replicated, ..loan }.write(rows))
+}
+
+/// Where the table's commits in this range are stored. It is the lender of its own.
+fn sources(rows: &Rows, table: TableId, after: Version, through: Version) -> io::Result<Vec<Loan>> {
+    let mut all = loans(rows, Space::Borrowed, table)?;
     let own_after = all.last().map_or(after, |last| last.through);
-    all.push(Loan { lender: source, borrower, after: own_after, through: written, is_replicated });
-    let mut unflushed = all.into_iter().filter_map(|loan| loan.within(after, written));
-    unflushed.try_for_each(|loan| Loan { borrower, ..loan }.write(rows))
+    all.push(Loan { lender: table, borrower: table, after: own_after, through, is_replicated: false });
+    Ok(all.into_iter().filter_map(|loan| loan.within(after, through)).collect())
+}
+
+/// The other tables whose commits in this range are the very same. They may have been flushed or dropped since.
+pub(super) fn with_same_commits(
+    rows: &Rows,
+    table: TableId,
+    after: Version,
+    through: Version,
+) -> io::Result<Vec<TableId>> {
+    let places = |table| {
+        io::Result::Ok(Vec::from_iter(
+            sources(rows, table, after, through)?.iter().map(|it| (it.lender, it.after, it.through)),
+        ))
+    };
+    let (own, mut same) = (places(table)?, Vec::new());
+    let Some(&(lender, ..)) = own.last() else { return Ok(same) };
+    let borrowers = loans(rows, Space::Lent, lender)?.into_iter().filter(|loan| loan.through >= through);
+    for other in [lender].into_iter().chain(borrowers.map(|loan| loan.borrower)).unique() {
+        if other != table && places(other)? == own {
+            same.push(other);
+        }
+    }
+    Ok(same)
 }
 
 /// As `inlined::between`, for the commits that the table has borrowed.

@@ -42,6 +42,7 @@ pub mod replication;
 mod rights;
 pub mod room;
 pub mod rows;
+mod shared_flush;
 pub mod small_commits;
 mod spare_states;
 pub mod stages;
