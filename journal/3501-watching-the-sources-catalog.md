@@ -29,9 +29,13 @@ The catalog is today's, and the stream may be far behind.
 - Any rewrite clears `atthasmissing`, and so touches a column that was added with a default. There the first rows are asked whether they have that `xmin`.
 - A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a transaction that has retyped a column explains the others.
 
-A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others. Any other new partition is asked for rows that are no younger than its ATTACH.
+A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others.
+A random history with a crash disproved that: recovery sets every `cmin` that it replays to 0. So a `cmin` of 0 is believed only if that of `pg_inherits` has survived, and the rows of `pg_attribute` are in the order of their making. After a crash, a new partition can thus stop a subscription for nothing.
+Any other new partition is asked for rows that are no younger than its ATTACH.
 The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
 That can stop a subscription for nothing: if an empty table is attached, and its first row is written and changed before the next look. A stop can be skipped, and a missed row cannot be seen.
+
+A partition's own TRUNCATE is not sent either. It gives a new file, as VACUUM FULL does, but leaves `reltuples` at -1. After an ANALYZE, the first row tells: it is younger than the file.
 
 ### Ending the stop
 
@@ -45,6 +49,6 @@ The stop is written into the baseline, since its traces can vanish: the partitio
 
 ## Not noticed
 
-- The TRUNCATE of one partition of a published root. It looks like VACUUM FULL, or like the TRUNCATE of the root that is still to come in the stream.
+- A TRUNCATE that names every partition of a published root. It looks like the TRUNCATE of the root that is still to come in the stream.
 - A `USING` that comes with a new type is left to the admin, who must give the same one here.
 - Changes of the publication itself, which are the admin's choice.
