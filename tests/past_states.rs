@@ -80,6 +80,10 @@ async fn the_newest_large_change_of_a_small_table_can_be_undone_after_any_number
     for _ in 0..30 {
         client.run("UPDATE t SET v = v + 1").await;
     }
+    let before = as_of_now(&client).await;
+    client.run("UPDATE t SET v = -1").await;
+    let repair = "UPDATE t SET v = old.v FROM old WHERE old.k = t.k";
+    client.run(&format!("BEGIN; CREATE TABLE old CLONE t {before}; {repair}; COMMIT")).await;
     let then = as_of_now(&client).await;
     for change in ["DELETE FROM t", "INSERT INTO t VALUES (1, 1)", "INSERT INTO t VALUES (2, 2)", "UPDATE t SET v = 0"]
     {

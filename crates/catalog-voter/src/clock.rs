@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
-use catalog_state::{Stamp, decision::CLOCK_SKEW_MICROS};
+use catalog_state::{Stamp, decision::CLOCK_SKEW_MICROS, state::moments::MOST_REPEATED_MICROS};
 use model::NodeId;
 
 /// A smaller difference from the steady clock is no jump.
@@ -20,6 +20,12 @@ const TRUSTED_ALONE_MICROS: i64 = 3_600_000_000;
 /// The time is asked for far more often. After a longer gap the process was paused, or its steady clock has leapt.
 const LONGEST_GAP_MICROS: i64 = 5_000_000;
 
+/// A smaller step back hides only what was committed a moment ago.
+const REPEATS_MICROS: i64 = 1_000_000;
+
+/// A state that would end earlier than this before its commit gets no time at all, or it would seem old.
+const MOST_BEHIND_MICROS: i64 = 3_600_000_000;
+
 /// All times are in microseconds. An *offset* is what a wall clock is ahead of the leader's steady clock.
 #[derive(Default)]
 pub struct Clock {
@@ -28,6 +34,10 @@ pub struct Clock {
     voters: usize,
     believed: Option<Believed>,
     last_steady: i64,
+    /// The time from which it was last set back. The clocks have shown all earlier ones.
+    shown_until: Option<i64>,
+    /// The median has just jumped back, so it shows times for the second time.
+    is_repeating: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -78,22 +88,36 @@ impl Clock {
             Some(old) if old.differs_since.is_none_or(|since| steady - since < SETTLES_MICROS) => {
                 Believed { differs_since: old.differs_since.or(Some(steady)), ..old }
             }
+            Some(Believed { offset, differs_since: Some(since), .. }) => {
+                self.shown_until = self.shown_until.max((median < offset).then_some(steady + offset));
+                Believed { since, ..new }
+            }
             _ => new,
         });
         let offset = believed.offset;
-        // A clock that is far behind would leave no time to the state that ends. One that is far ahead may be right.
+        self.is_repeating = offset - median > REPEATS_MICROS;
+        self.shown_until.take_if(|until| *until - (steady + offset) > MOST_REPEATED_MICROS);
         let is_near = |other: &i64| other.abs_diff(offset) <= CLOCK_SKEW_MICROS as u64;
         let near = || [low, high].into_iter().filter(is_near).chain([offset]);
         let ahead = if believed.was_confirmed { median } else { high };
         Stamp {
             micros: steady + offset,
-            earliest: steady + near().fold(offset, i64::min),
-            latest: steady + near().fold(ahead, i64::max),
+            earliest: if offset - median > MOST_BEHIND_MICROS {
+                i64::MIN
+            } else {
+                steady + near().fold(median, i64::min)
+            },
+            latest: (steady + near().fold(ahead, i64::max)).max(self.shown_until.unwrap_or(i64::MIN)),
             is_settled: believed.differs_since.is_none()
                 && is_near(&low)
                 && is_near(&high)
                 && steady - believed.since >= SETTLES_MICROS,
         }
+    }
+
+    /// The time, unless the clocks have just been set back, so that a user's time could mean either of two moments.
+    pub fn unambiguous_time(&mut self, steady: i64, wall: i64) -> Option<i64> {
+        Some(self.stamp(steady, wall).micros).filter(|_| !self.is_repeating)
     }
 
     /// The time, if it is certain enough that something may be erased for its age.
@@ -186,10 +210,10 @@ mod tests {
     fn the_jump_of_a_lone_clock_is_in_doubt_until_it_has_lasted() {
         let mut clock = hearing(&[]);
         assert_eq!(errors(&mut clock, 0, 0), [0; 3]);
-        assert_eq!(errors(&mut clock, 1, -60 * SECOND), [0; 3]);
+        assert_eq!(errors(&mut clock, 1, -60 * SECOND), [-60 * SECOND, 0, 0]);
         assert_eq!(errors(&mut clock, 2, 0), [0; 3]);
         assert_eq!([3, 32].map(|seconds| errors(&mut clock, seconds, DAY)), [[0, 0, DAY]; 2]);
         assert_eq!(errors(&mut clock, 33, DAY), [DAY; 3]);
-        assert_eq!([3600, 3633].map(|seconds| certain_error(&mut clock, seconds, DAY)), [None, Some(DAY)]);
+        assert_eq!([3600, 3603].map(|seconds| certain_error(&mut clock, seconds, DAY)), [None, Some(DAY)]);
     }
 }

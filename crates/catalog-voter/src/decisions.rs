@@ -3,10 +3,13 @@
 use std::{collections::BTreeMap, convert::Infallible, path::Path, time::Duration};
 
 use catalog_copy::{node::CatalogNode, now_micros, protocol::Request};
-use catalog_state::{Change, Decision, VoterRoom, state::Command};
+use catalog_state::{
+    Began, Change, Decision, VoterRoom,
+    state::{Command, history, moments},
+};
 use futures::future::join_all;
 use memory::DiskSpace;
-use model::{ClusterVersion, NodeId};
+use model::{ClusterVersion, Error, NodeId, Result, SqlState, TableId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
@@ -20,7 +23,7 @@ const ANSWER_WITHIN: Duration = Duration::from_millis(500);
 /// What a disk had free says nothing after this long.
 const ROOM_KNOWN_FOR: Duration = Duration::from_secs(10);
 
-/// One voter's full disk does not cost small tables their history while a majority has room.
+/// While a majority has room, past states may take so much of a voter that is short, or else go by all that it has free.
 const SMALL_STATES_BYTES: u64 = 4 << 20;
 
 /// The answer to `Request::Gauges`.
@@ -64,10 +67,10 @@ impl Survey {
     fn room(&self, own: Option<Free>) -> VoterRoom {
         let known = self.disks.values().filter(|(_, at)| at.elapsed() < ROOM_KNOWN_FOR).map(|(free, _)| *free);
         let mut disks = Vec::from_iter(known.chain(own));
-        disks.sort_by_key(|free| free.growth_bytes);
+        disks.sort_by_key(|free| (free.growth_bytes, free.bytes));
         let Some(fullest) = disks.first() else { return VoterRoom::UNLIMITED };
         let usual = disks[(disks.len() - 1) / 2];
-        let history_bytes = fullest.growth_bytes.max(usual.growth_bytes.min(SMALL_STATES_BYTES));
+        let history_bytes = fullest.growth_bytes.max(usual.growth_bytes.min(SMALL_STATES_BYTES.max(2 * fullest.bytes)));
         VoterRoom { free_bytes: usual.bytes, growth_bytes: usual.growth_bytes, history_bytes }
     }
 }
@@ -119,6 +122,27 @@ impl Voter {
         let survey = &mut self.office.lock().survey;
         let (steady, wall) = survey.read_clocks();
         survey.clock.certain_time(steady, wall)
+    }
+
+    /// The answer to `Request::Began`, with which every reading of a table's past begins.
+    pub(super) async fn began(&self, table: TableId) -> Option<Result<Option<Began>>> {
+        let is_timed = self.machine.applied().borrow().cluster_version >= ClusterVersion::V10;
+        let now = is_timed.then(|| {
+            let survey = &mut self.office.lock().survey;
+            let (steady, wall) = survey.read_clocks();
+            survey.clock.unambiguous_time(steady, wall)
+        });
+        let read = move |_: &_, rows: &_| {
+            if now.map_or(Ok(false), |now| now.map_or(Ok(true), |now| moments::is_set_back(rows, now)))? {
+                let error = Error::new(
+                    SqlState::NOT_IN_PREREQUISITE_STATE,
+                    "the clocks have been set back, so times are in doubt",
+                );
+                return Ok(Err(error.with_hint("Try again in a minute, after any write.")));
+            }
+            history::began(rows, table).map(Ok)
+        };
+        self.machine.read(read).await.ok()
     }
 
     /// Adds the decision if the command is a commit, which must then go into the log at once.

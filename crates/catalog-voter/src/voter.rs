@@ -243,8 +243,7 @@ impl Voter {
                 // A voter that is behind would call a table unchanged that is not.
                 self.confirmer.is_current().await.then_some(())?;
                 self.reach(version).await?;
-                let began = move |_: &_, rows: &_| catalog_state::state::history::began(rows, table);
-                Answer::done(&self.machine.read(began).await.ok()?)
+                Answer::of(self.began(table).await?)
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;

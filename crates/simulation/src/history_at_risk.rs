@@ -8,6 +8,7 @@ use rand::{Rng, seq::IndexedRandom};
 
 use crate::{
     cluster::{Cluster, PAUSE},
+    known_bug,
     runner::Runner,
     system::{FREE_BYTES, SMALL_DISK_BYTES},
 };
@@ -217,7 +218,7 @@ fn the_clock_of_a_cluster_of_one_erases_nothing_by_a_jump_and_shows_no_other_sta
         let mut cluster = Cluster::found(seed, root, 1);
         cluster.execute(1, "CREATE TABLE dropped AS SELECT 1 AS k").unwrap();
         cluster.execute(1, "DROP TABLE dropped").unwrap();
-        for (seconds, lasts) in [(172_800, 10), (-60, 10), (172_800, 100), (-60, 100)] {
+        for (seconds, lasts) in [(172_800, 10), (-60, 10), (172_800, 100), (-60, 100), (-3600, 100)] {
             cluster.run_for(Duration::from_secs(100));
             cluster.execute(1, "CREATE OR REPLACE TABLE t AS SELECT generate_series(1, 1000) AS k").unwrap();
             cluster.run_for(Duration::from_secs(1));
@@ -226,6 +227,7 @@ fn the_clock_of_a_cluster_of_one_erases_nothing_by_a_jump_and_shows_no_other_sta
             cluster.run_for(Duration::from_secs(lasts));
             cluster.execute(1, "INSERT INTO t VALUES (0)").unwrap();
             cluster.move_wall_clock(1, |time| moved(time, -seconds));
+            cluster.run_for(Duration::from_secs(40));
             let then = cluster.execute(1, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
             let refused = Err(SqlState::NOT_IN_PREREQUISITE_STATE);
             let then = then.map(|rows| rows[0][0].clone()).map_err(|error| error.state);
@@ -276,5 +278,50 @@ fn a_state_that_is_kept_keeps_its_files_through_a_split_on_disks_that_are_nearly
         cluster.run_for(Duration::from_secs(200));
         cluster.holds_commits.send_replace(false);
         assert_eq!(cluster.await_reply(&reply).unwrap().last().unwrap(), &[Value::Int(2500)]);
+    });
+}
+
+#[test]
+fn no_deleted_row_is_read_as_of_now_after_all_clocks_were_set_back() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        for (name, deletes_first) in [("early", true), ("late", false)] {
+            cluster.execute(1, &format!("CREATE TABLE {name} AS SELECT generate_series(1, 2000) AS k")).unwrap();
+            cluster.run_for(Duration::from_secs(200));
+            for deletes in [deletes_first, !deletes_first] {
+                match deletes {
+                    true => drop(cluster.execute(1, &format!("DELETE FROM {name} WHERE k > 1")).unwrap()),
+                    false => (1..=3).for_each(|it| cluster.move_wall_clock(it, |time| moved(time, -60))),
+                }
+                cluster.run_for(Duration::from_secs(2));
+            }
+            for _ in 0..9 {
+                let count = cluster.execute(1, &format!("SELECT count(*) FROM {name} FOR SYSTEM_TIME AS OF now()"));
+                let count = count.map(|rows| rows[0][0].clone()).map_err(|error| error.state);
+                assert!([Ok(Value::Int(1)), Err(SqlState::NOT_IN_PREREQUISITE_STATE)].contains(&count), "{name}");
+                cluster.run_for(Duration::from_secs(11));
+            }
+            cluster.execute(1, &format!("SELECT * FROM {name} FOR SYSTEM_TIME AS OF now()")).unwrap();
+        }
+    });
+}
+
+#[test]
+fn a_commit_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_took_effect() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
+        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k").unwrap();
+        cluster.holds_commits.send_replace(true);
+        let reply = cluster.submit(1, "BEGIN; INSERT INTO t VALUES (2); COMMIT");
+        cluster.run_for(Duration::from_secs(1));
+        [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+        cluster.holds_commits.send_replace(false);
+        cluster.run_for(Duration::from_millis(100));
+        let seen = cluster.execute(1, "SELECT now()::text, count(*) FROM t").unwrap().remove(0);
+        let [Value::Text(time), Value::Int(1)] = &seen[..] else { panic!("{seen:?}") };
+        [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
+        cluster.await_reply(&reply).unwrap();
+        let then = cluster.execute(1, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
+        known_bug::shows("AS OF shows no commit that was still under way", then != Ok(vec![vec![Value::Int(2)]]));
     });
 }

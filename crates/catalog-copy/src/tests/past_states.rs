@@ -138,3 +138,24 @@ fn a_flood_of_costly_states_ends_and_leaves_room_for_a_cheap_one() {
     bench.write(|_| decided(vec![Change::DropTable(REGIONS)], 130, room)).unwrap();
     assert_eq!(bench.followed().past_states().len(), kept + 1);
 }
+
+#[test]
+fn a_stream_of_large_changes_costs_no_dropped_table_its_place() {
+    let (mut bench, room) = (newest(), VoterRoom { history_bytes: 1 << 20, ..VoterRoom::UNLIMITED });
+    (0..100).for_each(|_| drop(bench.load(ORDERS)));
+    bench.write(|_| cloning(ORDERS, TableId(100))).unwrap();
+    for number in 0..30 {
+        let shard = bench.shard();
+        let doubling = |intent| add(&Segment { rows: 60 << number, ..segment(intent, ORDERS, &shard) });
+        bench.write(|intent| decided(doubling(intent), 1, room)).unwrap();
+    }
+    bench.write(|_| decided(vec![Change::DropTable(TableId(100))], 1, room)).unwrap();
+    assert!(bench.followed().past_states().iter().any(|state| state.origin == TableId(100)));
+}
+
+#[test]
+fn a_clone_is_weighed_with_its_statistics() {
+    let (mut bench, room) = (newest(), VoterRoom { growth_bytes: 100_000, ..VoterRoom::UNLIMITED });
+    bench.write(|_| vec![Change::SetStatistics { table: ORDERS, statistics: vec![0; 100_000].into() }]).unwrap();
+    assert_eq!(refusal(bench.write(|_| decided(cloning(ORDERS, TableId(100)), 1, room))), SqlState::DISK_FULL);
+}

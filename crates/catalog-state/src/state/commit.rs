@@ -126,7 +126,7 @@ impl<'base> Commit<'base> {
 
     /// For the pass that writes, which knows from its first change on what the check has found the commit to be.
     /// Past states may be published between the two.
-    pub fn start_over(self) -> impl for<'later> FnOnce(&'later Records) -> Commit<'later> + use<> {
+    pub fn start_over(self) -> impl for<'later> Fn(&'later Records) -> Commit<'later> + use<> {
         let Self { limits, intent, is_upkeep, replaces_part, .. } = self;
         move |base| Commit { is_upkeep, replaces_part, has_passed: true, ..Commit::new(base, limits, intent) }
     }

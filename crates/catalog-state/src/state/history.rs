@@ -53,7 +53,7 @@ const MOST_SEGMENTS_FOR_LESSER: u64 = 1024;
 const MOST_INLINED_BYTES_FOR_LESSER: u64 = 1 << 20;
 
 /// A dropped table of fewer rows is quickly analyzed again, and its statistics might take more room than its rows.
-const LEAST_ROWS_FOR_STATISTICS: u64 = 100_000;
+pub(super) const LEAST_ROWS_FOR_STATISTICS: u64 = 100_000;
 
 /// When a table's present state began.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,7 +145,12 @@ impl Plan {
                 _ => None,
             };
             if let Some(ending) = ending
-                && budget.admits_state_of(rows, table)?
+                && budget.admits_state_of(
+                    rows,
+                    table,
+                    ending,
+                    plan.spares.get(&table).is_some_and(Spare::is_routine),
+                )?
             {
                 plan.kept.push((table, began.map(|it| it.micros), ending));
             }
@@ -254,11 +259,13 @@ pub(super) fn without_role(acl: &Acl, role: RoleId, heir: Option<RoleId>) -> Acl
 }
 
 impl State {
-    /// Publishes the versions that come before the commit's own.
-    pub(super) fn follow_plan(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<()> {
+    /// Publishes the versions that come before the commit's own. They only add to what it was checked against. Returns the
+    /// spare states that are replaced.
+    pub(super) fn follow_plan(&mut self, rows: &mut Rows, plan: &Plan) -> io::Result<Vec<TableId>> {
         plan.now.map_or(Ok(()), |now| self.follow_step_back(rows, now))?;
         self.keep_states(rows, plan)?;
-        plan.disowned.iter().try_for_each(|&disowned| self.disown(rows, disowned))
+        plan.disowned.iter().try_for_each(|&disowned| self.disown(rows, disowned))?;
+        Ok(plan.kept.iter().filter_map(|(table, ..)| plan.spares.get(table)?.replaced()).collect())
     }
 
     /// It holds one definition in memory at a time.
@@ -305,7 +312,7 @@ impl State {
             draft.objects.put(ObjectKey::Past(id), Object::Past(state));
             draft.objects.put(ObjectKey::PastDefinition(id), Object::Table(table));
             self.publish(rows, draft)?;
-            plan.spares.get(&source).map_or(Ok(()), |&spare| self.replace_spare(rows, source, spare, id))?;
+            plan.spares.get(&source).map_or(Ok(()), |spare| spare.record(rows, source, id))?;
         }
         Ok(())
     }

@@ -69,11 +69,21 @@ impl State {
         });
         let outcome = match Fault::sort(checked)? {
             Ok((usage, mut budget)) => {
-                self.ledger.usage = usage;
                 let (history, start_over) = (super::history::Plan::of(rows, &check, &mut budget)?, check.start_over());
                 budget.record(rows)?;
                 let last_table = model::TableId(self.ledger.last_table);
-                self.follow_plan(rows, &history)?;
+                let checked_at = self.records.version;
+                let spares = self.follow_plan(rows, &history)?;
+                // The pass that writes cannot turn back, and a refusal there would stop every voter at every replay.
+                if self.records.version > checked_at
+                    && self.cluster_version() >= model::ClusterVersion::V10
+                    && let Err(refusal) = Fault::sort(start_over(&self.records).add_all(rows, changes, |_, _| Ok(())))?
+                {
+                    let outcome = Err(conflict(&refusal.message));
+                    self.end(rows, intent, &outcome)?;
+                    return Ok(outcome?);
+                }
+                self.ledger.usage = usage;
                 let mut commit = start_over(&self.records);
                 let (version, listings) = (commit.version(), &mut self.ledger.listings);
                 let write =
@@ -85,7 +95,10 @@ impl State {
                 let draft = commit.draft;
                 history.record(rows, version)?;
                 self.publish(rows, draft)?;
-                Ok(self.records.version.0)
+                let committed = self.records.version;
+                // Only now, since the commit may have cloned one of them.
+                spares.into_iter().try_for_each(|replaced| self.drop_spare(rows, replaced))?;
+                Ok(committed.0)
             }
             Err(refusal) if leaves_intent_open(&refusal) => {
                 if self.cluster_version() >= model::ClusterVersion::V4 {

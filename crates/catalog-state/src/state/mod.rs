@@ -26,7 +26,7 @@ pub mod log;
 pub mod manifests;
 mod members;
 mod mentions;
-mod moments;
+pub mod moments;
 pub mod newest;
 pub mod objects;
 mod partitions;

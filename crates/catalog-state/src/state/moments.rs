@@ -18,7 +18,7 @@ use crate::{Stamp, decision::CLOCK_SKEW_MICROS};
 
 /// Clocks that were set back by up to this much show the same times twice, and no state claims those. After a larger step
 /// the clocks had been wrong, and the times that they had shown are free again.
-const MOST_REPEATED_MICROS: i64 = 86_400_000_000;
+pub const MOST_REPEATED_MICROS: i64 = 86_400_000_000;
 
 #[derive(Clone, Copy)]
 pub(super) struct Moment {
@@ -63,6 +63,11 @@ impl Moment {
     }
 }
 
+/// Whether past states claim times that the catalog's clock has yet to reach. The next commit takes those from them.
+pub fn is_set_back(rows: &impl ReadRows, now: i64) -> io::Result<bool> {
+    Ok(rows.read::<i64>(&last_key())?.is_some_and(|last| last.saturating_sub(now) > CLOCK_SKEW_MICROS))
+}
+
 fn last_key() -> Vec<u8> {
     Space::Began.key([])
 }
@@ -75,7 +80,7 @@ impl State {
         moment.record(rows)?;
         let (mut draft, mut ends) = (Draft::default(), BTreeMap::new());
         for state in Overlay::default().over(rows, NEWEST).past_states()?.into_iter().rev() {
-            let end = ends.entry(state.origin).or_insert(moment.earliest - 1);
+            let end = ends.entry(state.origin).or_insert(moment.micros - 1);
             if state.until > *end {
                 let shortened = PastState { from: state.from.min(*end - 1), until: *end, ..state };
                 *end = shortened.from;

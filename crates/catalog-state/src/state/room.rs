@@ -5,13 +5,14 @@
 
 use std::io;
 
-use model::{Error, SqlState, Table, TableId};
+use model::{Error, SqlState, Table, TableId, history::Ending};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Fault,
     commit::Commit,
     draft::Draft,
+    history::LEAST_ROWS_FOR_STATISTICS,
     manifests,
     objects::{self, NEWEST, Object, Overlay},
     rows::{ReadRows, Rows, Space},
@@ -37,6 +38,9 @@ const SMALL_DROP_BYTES: u64 = 1 << 20;
 const SMALL_BYTES: u64 = 16 << 10;
 const SMALL_ONE_IN: u64 = 2048;
 
+/// Listings that can take no more than this part of the room are not read to be weighed.
+const NEGLIGIBLE_ONE_IN: u64 = 1 << 16;
+
 /// A state is worth its room if its files are so many times larger.
 const WORTH_TIMES: u64 = 8;
 
@@ -51,6 +55,7 @@ const HISTORY_HALVES_MICROS: i64 = 60_000_000;
 struct Spent {
     unseen: Fading,
     on_history: Fading,
+    on_spares: Fading,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -90,6 +95,8 @@ impl<'a> Budget<'a> {
             if let Some(object @ (Object::Table(_) | Object::View(_))) = object {
                 defined_bytes += DISK_BYTES_PER_BYTE * model::encoded_len(object) as u64;
                 is_growth = is_growth || objects::entry(rows, key, NEWEST)?.is_none_or(|(.., old)| old.is_none());
+            } else if let Some(Object::Statistics(statistics)) = object.as_ref().filter(|_| !commit.cloned.is_empty()) {
+                defined_bytes += DISK_BYTES_PER_BYTE * statistics.len() as u64;
             }
         }
         if defined_bytes == 0 && commit.cleared.is_empty() {
@@ -116,19 +123,35 @@ impl<'a> Budget<'a> {
         Ok(budget)
     }
 
-    /// Takes the room for a past state of the table, unless it is short. History gets at most half of what is left.
-    pub fn admits_state_of(&mut self, rows: &Rows, table: TableId) -> io::Result<bool> {
-        let Some(Decision { room, .. }) = self.decision else { return Ok(true) };
-        let Some(definition) = Overlay::default().over(rows, NEWEST).table(table)? else { return Ok(false) };
-        let bytes = definitions_bytes(&definition) + self.listings_bytes(rows, &[table], room.history_bytes)?;
-        let file_bytes = Overlay::default().over(rows, NEWEST).size(table)?.unwrap_or_default().bytes;
-        // A flood of wide definitions or of tiny files must not cost other tables their history.
-        let is_cheap = bytes <= SMALL_BYTES.max(room.history_bytes / SMALL_ONE_IN).max(file_bytes / WORTH_TIMES);
-        let Spent { unseen, on_history } = self.spent(rows)?;
-        let fits = unseen.bytes + 2 * (bytes + if is_cheap { 0 } else { on_history.bytes }) <= room.history_bytes;
-        if fits {
-            (if is_cheap { unseen } else { on_history }).bytes += bytes;
+    /// Takes the room for a past state of the table, unless it is short. History gets at most half of what is left. So that
+    /// no stream of writes costs a dropped table its place, the states that writes end get half of that, and routine spares
+    /// have a smaller share of their own.
+    pub fn admits_state_of(
+        &mut self,
+        rows: &Rows,
+        table: TableId,
+        ending: Ending,
+        is_routine: bool,
+    ) -> io::Result<bool> {
+        let (Some(Decision { room, .. }), unchanged) = (self.decision, Overlay::default()) else { return Ok(true) };
+        let Some(definition) = unchanged.over(rows, NEWEST).table(table)? else { return Ok(false) };
+        let size = unchanged.over(rows, NEWEST).size(table)?.unwrap_or_default();
+        let mut bytes = definitions_bytes(&definition) + self.listings_bytes(rows, &[table], room.history_bytes)?;
+        if ending == Ending::Drop && size.stored_rows >= LEAST_ROWS_FOR_STATISTICS {
+            bytes += 2 * objects::statistics(rows, table)?.map_or(0, |it| it.len() as u64);
         }
+        // Nor must a flood of wide definitions or of tiny files cost other tables their history.
+        let is_cheap = bytes <= SMALL_BYTES.max(room.history_bytes / SMALL_ONE_IN).max(size.bytes / WORTH_TIMES);
+        let Spent { unseen, on_history, on_spares } = self.spent(rows)?;
+        let unseen_bytes = unseen.bytes;
+        let (taken_bytes, one_in, account) = match ending {
+            _ if is_routine => (on_spares.bytes, 8, on_spares),
+            _ if is_cheap => (0, 2, unseen),
+            Ending::Write => (on_history.bytes, 4, on_history),
+            Ending::Drop | Ending::Truncate | Ending::Alter => (on_history.bytes, 2, on_history),
+        };
+        let fits = unseen_bytes + one_in * taken_bytes + 2 * bytes <= room.history_bytes;
+        account.bytes += if fits { bytes } else { 0 };
         Ok(fits)
     }
 
@@ -139,9 +162,9 @@ impl<'a> Budget<'a> {
     fn spent(&mut self, rows: &Rows) -> io::Result<&mut Spent> {
         if self.spent.is_none() {
             let now = self.decision.map_or(0, |it| it.time.micros);
-            let Spent { unseen, on_history } = rows.read(&Space::Spent.key([]))?.unwrap_or_default();
-            let unseen = unseen.at(now, UNSEEN_HALVES_MICROS);
-            self.spent = Some(Spent { unseen, on_history: on_history.at(now, HISTORY_HALVES_MICROS) });
+            let Spent { unseen, on_history, on_spares } = rows.read(&Space::Spent.key([]))?.unwrap_or_default();
+            let [on_history, on_spares] = [on_history, on_spares].map(|it| it.at(now, HISTORY_HALVES_MICROS));
+            self.spent = Some(Spent { unseen: unseen.at(now, UNSEEN_HALVES_MICROS), on_history, on_spares });
         }
         Ok(self.spent.get_or_insert_default())
     }
@@ -153,7 +176,7 @@ impl<'a> Budget<'a> {
             segments += unchanged.over(rows, NEWEST).size(table)?.unwrap_or_default().segments;
         }
         let most_bytes = segments * (MOST_LISTING_BYTES + INDEX_BYTES) * DISK_BYTES_PER_BYTE;
-        if most_bytes <= room_bytes / SMALL_ONE_IN {
+        if most_bytes <= room_bytes / NEGLIGIBLE_ONE_IN {
             return Ok(most_bytes);
         }
         let mut bytes = segments * INDEX_BYTES;

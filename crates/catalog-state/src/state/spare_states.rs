@@ -28,6 +28,7 @@ const OUTWEIGHS_BY: u64 = 2;
 pub(super) struct Spare {
     state: Option<TableId>,
     changed_rows: u64,
+    is_deletion: bool,
     /// When the allowances for changes of few rows are whole again. A stream of updates leaves that for deletions alone.
     rested_at: i64,
     deletions_rested_at: i64,
@@ -50,7 +51,21 @@ impl Spare {
             *rested_at = now.max(*rested_at) + PAUSE_MICROS;
         }
         let state = spare.state.filter(|_| spare.changed_rows <= OUTWEIGHS_BY * changed_rows);
-        Ok(Some(Self { state, changed_rows, ..spare }))
+        Ok(Some(Self { state, changed_rows, is_deletion: deleted > added, ..spare }))
+    }
+
+    pub fn replaced(&self) -> Option<TableId> {
+        self.state
+    }
+
+    /// Whether it may be one of an endless stream.
+    pub fn is_routine(&self) -> bool {
+        self.state.is_some() && !self.is_deletion
+    }
+
+    /// Makes `state`, which has just been kept, the table's spare.
+    pub fn record(self, rows: &mut Rows, table: TableId, state: TableId) -> io::Result<()> {
+        rows.write(&key(table), &Self { state: Some(state), ..self })
     }
 }
 
@@ -63,16 +78,7 @@ fn key(table: TableId) -> Vec<u8> {
 }
 
 impl State {
-    /// Makes `state`, which has just been kept, the table's spare.
-    pub(super) fn replace_spare(
-        &mut self,
-        rows: &mut Rows,
-        table: TableId,
-        spare: Spare,
-        state: TableId,
-    ) -> io::Result<()> {
-        rows.write(&key(table), &Spare { state: Some(state), ..spare })?;
-        let Some(replaced) = spare.state else { return Ok(()) };
+    pub(super) fn drop_spare(&mut self, rows: &mut Rows, replaced: TableId) -> io::Result<()> {
         if !Overlay::default().over(rows, NEWEST).is_past(replaced)? {
             return Ok(());
         }
