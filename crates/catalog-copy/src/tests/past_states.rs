@@ -32,7 +32,7 @@ fn cloning(source: TableId, id: TableId) -> Vec<Change> {
 }
 
 #[test]
-fn clones_store_no_inlined_commit_again_and_the_last_reader_frees_each() {
+fn clones_store_and_flush_no_inlined_commit_again_and_the_last_reader_frees_each() {
     for seed in 0..20 {
         let (mut bench, mut random) = (newest(), StdRng::seed_from_u64(seed));
         // The unflushed commits of each table, and the size of each of those.
@@ -49,7 +49,18 @@ fn clones_store_no_inlined_commit_again_and_the_last_reader_frees_each() {
                     let flushed = Vec::from_iter(commits.drain(..random.random_range(1..=commits.len())));
                     let (count, through) = (flushed.len() as u64, flushed[flushed.len() - 1]);
                     let tally = catalog_state::Tally { rows: count, deleted: 0, bytes: count * bytes };
-                    bench.write(|_| vec![Change::Flush { table, after: unflushed.after, through, tally }]).unwrap();
+                    let (flush, shard) =
+                        (Change::Flush { table, after: unflushed.after, through, tally }, bench.shard());
+                    let file = |intent| Segment { rows: count, ..segment(intent, table, &shard) };
+                    let before = bench.followed();
+                    bench.write(|intent| [add(&file(intent)), vec![flush]].concat()).unwrap();
+                    let after = bench.followed();
+                    for (&other, theirs) in &mut tables {
+                        assert_eq!(before.rows(other), after.rows(other));
+                        let is_flushed = before.unflushed(other) != after.unflushed(other);
+                        assert_eq!(is_flushed, theirs.starts_with(&flushed), "seed {seed}");
+                        theirs.drain(..if is_flushed { flushed.len() } else { 0 });
+                    }
                 }
                 7 => {
                     bench.write(|_| vec![Change::Truncate(table)]).unwrap();
@@ -126,4 +137,25 @@ fn a_flood_of_costly_states_ends_and_leaves_room_for_a_cheap_one() {
     assert!((5..20).contains(&kept), "{kept}");
     bench.write(|_| decided(vec![Change::DropTable(REGIONS)], 130, room)).unwrap();
     assert_eq!(bench.followed().past_states().len(), kept + 1);
+}
+
+#[test]
+fn a_stream_of_large_changes_costs_no_dropped_table_its_place() {
+    let (mut bench, room) = (newest(), VoterRoom { history_bytes: 1 << 20, ..VoterRoom::UNLIMITED });
+    (0..100).for_each(|_| drop(bench.load(ORDERS)));
+    bench.write(|_| cloning(ORDERS, TableId(100))).unwrap();
+    for number in 0..30 {
+        let shard = bench.shard();
+        let doubling = |intent| add(&Segment { rows: 60 << number, ..segment(intent, ORDERS, &shard) });
+        bench.write(|intent| decided(doubling(intent), 1, room)).unwrap();
+    }
+    bench.write(|_| decided(vec![Change::DropTable(TableId(100))], 1, room)).unwrap();
+    assert!(bench.followed().past_states().iter().any(|state| state.origin == TableId(100)));
+}
+
+#[test]
+fn a_clone_is_weighed_with_its_statistics() {
+    let (mut bench, room) = (newest(), VoterRoom { growth_bytes: 100_000, ..VoterRoom::UNLIMITED });
+    bench.write(|_| vec![Change::SetStatistics { table: ORDERS, statistics: vec![0; 100_000].into() }]).unwrap();
+    assert_eq!(refusal(bench.write(|_| decided(cloning(ORDERS, TableId(100)), 1, room))), SqlState::DISK_FULL);
 }
