@@ -126,23 +126,19 @@ impl Voter {
 
     /// The answer to `Request::Began`, with which every reading of a table's past begins.
     pub(super) async fn began(&self, table: TableId) -> Option<Result<Option<Began>>> {
-        let is_timed = self.machine.applied().borrow().cluster_version >= ClusterVersion::V10;
-        let now = is_timed.then(|| {
-            let survey = &mut self.office.lock().survey;
-            let (steady, wall) = survey.read_clocks();
-            survey.clock.unambiguous_time(steady, wall)
-        });
-        let read = move |_: &_, rows: &_| {
-            if now.map_or(Ok(false), |now| now.map_or(Ok(true), |now| moments::is_set_back(rows, now)))? {
-                let error = Error::new(
-                    SqlState::NOT_IN_PREREQUISITE_STATE,
-                    "the clocks have been set back, so times are in doubt",
-                );
-                return Ok(Err(error.with_hint("Try again in a minute, after any write.")));
-            }
-            history::began(rows, table).map(Ok)
-        };
-        self.machine.read(read).await.ok()
+        let read = move |_: &_, rows: &_| Ok((history::began(rows, table)?, moments::last(rows)?));
+        let (began, last) = self.machine.read(read).await.ok()?;
+        if self.machine.applied().borrow().cluster_version < ClusterVersion::V10 {
+            return Some(Ok(began));
+        }
+        let survey = &mut self.office.lock().survey;
+        let (steady, wall) = survey.read_clocks();
+        if survey.clock.unambiguous_time(steady, wall).is_some_and(|now| !moments::is_set_back(last, now)) {
+            return Some(Ok(began));
+        }
+        let error =
+            Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the clocks have been set back, so times are in doubt");
+        Some(Err(error.with_hint("Try again in a minute, after any write.")))
     }
 
     /// Adds the decision if the command is a commit, which must then go into the log at once.

@@ -20,6 +20,9 @@ use crate::{Stamp, decision::CLOCK_SKEW_MICROS};
 /// the clocks had been wrong, and the times that they had shown are free again.
 pub const MOST_REPEATED_MICROS: i64 = 86_400_000_000;
 
+/// The median of the clocks wavers by less than this.
+const WAVERS_MICROS: i64 = 100_000;
+
 #[derive(Clone, Copy)]
 pub(super) struct Moment {
     pub micros: i64,
@@ -34,7 +37,7 @@ pub(super) struct Moment {
 impl Moment {
     /// `sent` is the time at which the coordinator first sent the commit, by its own clock.
     pub fn of(rows: &Rows, sent: i64, stamp: Option<Stamp>) -> io::Result<Self> {
-        let last = rows.read::<i64>(&last_key())?.unwrap_or(i64::MIN);
+        let last = last(rows)?.unwrap_or(i64::MIN);
         let Some(stamp) = stamp else {
             // Before cluster version 10 there is only the coordinator's clock.
             let micros = if (0..CLOCK_SKEW_MICROS).contains(&last.saturating_sub(sent)) { last + 1 } else { sent };
@@ -63,9 +66,14 @@ impl Moment {
     }
 }
 
-/// Whether past states claim times that the catalog's clock has yet to reach. The next commit takes those from them.
-pub fn is_set_back(rows: &impl ReadRows, now: i64) -> io::Result<bool> {
-    Ok(rows.read::<i64>(&last_key())?.is_some_and(|last| last.saturating_sub(now) > CLOCK_SKEW_MICROS))
+/// Whether past states claim times that the catalog's clock has yet to reach.
+pub fn is_set_back(last: Option<i64>, now: i64) -> bool {
+    last.is_some_and(|last| last.saturating_sub(now) > WAVERS_MICROS)
+}
+
+/// The time of the last commit that changed a table.
+pub fn last(rows: &impl ReadRows) -> io::Result<Option<i64>> {
+    rows.read(&last_key())
 }
 
 fn last_key() -> Vec<u8> {
