@@ -47,6 +47,11 @@ The stop is written into the baseline, since its traces can vanish: the partitio
 | Should `copy_data = false` accept the rows as they are? | No. An admin who adds another table would give up a due copy unawares |
 | Then how does one keep the rows of a dropped partition? | By SKIP, at the position plus one, where no record can begin. While it is stopped, the position does not move |
 
+### Upgrades
+
+A subscription from before version 10 takes the catalog as it finds it for its first baseline. In a rolling upgrade by hand, the first build missed a rewrite: it had found it, started again from the stored tables, and so lost the baseline.
+Baselines that are not stored yet now outlive an attempt, and are stored as soon as the version allows.
+
 ## Not noticed
 
 - A TRUNCATE that names every partition of a published root. It looks like the TRUNCATE of the root that is still to come in the stream.

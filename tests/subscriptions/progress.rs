@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use super::Pair;
 use crate::{
     gauge::Gauge,
-    harness::{Client, Cluster, eventually, refusal},
+    harness::{Client, Cluster, eventually},
 };
 
 const ALL: &str = "SELECT * FROM t";
@@ -103,23 +103,32 @@ async fn until_slot_is_awaited(pair: &Pair) {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn a_creation_that_is_canceled_or_whose_node_dies_leaves_no_slot() {
-    let pair = Pair::start(1, "CREATE TABLE t (id int)").await;
-    let create = format!("CREATE SUBSCRIPTION s CONNECTION {} PUBLICATION p", pair.source.connection(""));
     for is_killed in [false, true] {
-        let busy = pair.source.connect().await;
+        let pair = Pair::start(3, "CREATE TABLE t (id int)").await;
+        let create = format!("CREATE SUBSCRIPTION s CONNECTION {} PUBLICATION p", pair.source.connection(""));
+        let (busy, slots) = (pair.source.connect().await, "SELECT count(*) FROM pg_replication_slots");
+        let signal_others = |signal| (2..=3).for_each(|number| pair.cluster.signal(number, signal));
         busy.run("BEGIN; INSERT INTO t VALUES (1)").await;
         let (outcome, ()) = tokio::join!(pair.ours.simple_query(&create), async {
+            // The source makes the slot while nothing can commit here.
             until_slot_is_awaited(&pair).await;
+            signal_others(Signal::SIGSTOP);
+            busy.run("COMMIT").await;
+            let made = format!("{slots} WHERE confirmed_flush_lsn IS NOT NULL");
+            eventually("the slot is made", async || pair.theirs.row(&made).await == "1").await;
             match is_killed {
                 true => pair.cluster.kill([1]).await,
                 false => pair.ours.cancel_token().cancel_query(tokio_postgres::NoTls).await.unwrap(),
             }
         });
-        assert!(is_killed || refusal(outcome).code().code() == "57014");
-        busy.run("COMMIT").await;
-        let senders = "SELECT count(*) FROM pg_stat_replication";
-        eventually("the source has noticed", async || pair.theirs.row(senders).await == "0").await;
-        assert_eq!(pair.theirs.row("SELECT count(*) FROM pg_replication_slots WHERE NOT temporary").await, "0");
+        assert!(outcome.is_err());
+        signal_others(Signal::SIGCONT);
+        let witness = pair.cluster.connect(2).await;
+        eventually("nothing is left", async || {
+            pair.theirs.row(slots).await == "0"
+                && witness.row("SELECT count(*) FROM shardline.subscriptions").await == "0"
+        })
+        .await;
     }
 }
 

@@ -109,7 +109,7 @@ impl Identities {
         found.filter(|it| !it.places.is_empty()).ok_or_else(|| {
             let message =
                 format!("the source has sent a change of table \"{}\" that does not name its row", relation.name);
-            Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(CLEARER_IDENTITY)
+            Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, message).with_hint(hint_at_clearer_identity())
         })
     }
 
@@ -123,6 +123,10 @@ impl Identities {
     }
 }
 
-pub const CLEARER_IDENTITY: &str = "If the source's key has a generated column, or is only that of a partition, give the table and \
-    each partition REPLICA IDENTITY FULL. If a type here merges keys, give it the source's. Then have the table copied again: take it out \
-    of the publication, REFRESH, empty it here, put it back, and REFRESH again.";
+pub fn hint_at_clearer_identity() -> String {
+    format!(
+        "If the source's key has a generated column, or is only that of a partition, give the table and each partition \
+         REPLICA IDENTITY FULL. If a type here merges keys, give it the source's. Either needs a new copy. {}",
+        relations::COPY_BY_HAND
+    )
+}

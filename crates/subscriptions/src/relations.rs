@@ -23,6 +23,9 @@ const MEND: &str = "Change the table here in the same way, and the subscription 
 pub const COPY_AGAIN: &str =
     "To have it copied again, run ALTER SUBSCRIPTION .. REFRESH PUBLICATION, and empty the table here.";
 
+/// For what REFRESH cannot know of.
+pub const COPY_BY_HAND: &str = "To have the table copied again, take it out of the publication, REFRESH, empty it here, put it back, and REFRESH again.";
+
 /// What tells our table or partition of this name from another that has had the name.
 pub fn local_id(snapshot: &Snapshot, name: &FullName) -> Result<Option<TableId>> {
     interrupt::caught(|| snapshot.table(name).map(|table| table.origin).or_else(|| snapshot.view(name)?.id))

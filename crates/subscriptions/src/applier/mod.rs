@@ -11,7 +11,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use catalog::subscription::{Lsn, Position, Subscription, SubscriptionAction, SubscriptionChange, Witness};
 use memory::Account;
-use model::{ClusterVersion, Error, Result, SqlState, interrupt};
+use model::{Error, Result, SqlState, interrupt};
 use system::{Following, FollowingState};
 use timeouts::Deadline;
 use tokio::time::{Instant, sleep};
@@ -41,7 +41,7 @@ pub struct Applier {
     position: Lsn,
     /// For the position that the open transaction would leave.
     witness: Witness,
-    /// The cluster's version has them, and witnesses.
+    /// The cluster's version had them, and witnesses, at the last look.
     keeps_baselines: bool,
     /// A drift that the stream has shown, which the next attempt halts at.
     suspected: Option<Stop>,
@@ -100,9 +100,14 @@ impl Applier {
         let suspected = self.suspected.take();
         let (subscription, Position { lsn: position, witness }) = self.read_catalog().await?;
         self.witness = witness.unwrap_or(Witness { at: position, commit_micros: None });
-        self.keeps_baselines = self.node.coordinator.catalog.latest().cluster_version() >= ClusterVersion::V10;
-        (self.subscription, self.position, self.has_changed_tables) =
-            (Subscription::clone(&subscription), position, false);
+        let earlier = std::mem::replace(&mut self.subscription, Subscription::clone(&subscription)).tables;
+        (self.position, self.has_changed_tables, self.keeps_baselines) = (position, false, false);
+        // Until the catalog has a table's baseline, as during an upgrade, it is only here.
+        for (table, earlier) in self.subscription.tables.iter_mut().zip(earlier) {
+            if table.is_copied && table.baseline.is_none() {
+                table.baseline = earlier.baseline;
+            }
+        }
         let slot =
             subscription.slot.as_deref().ok_or_else(|| Error::internal("an enabled subscription has no slot"))?;
         if subscription.system.is_none() {

@@ -3,7 +3,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use catalog::subscription::Lsn;
-use model::{Error, Result};
+use model::{ClusterVersion, Error, Result, interrupt};
 use tokio::time::Instant;
 
 use super::Applier;
@@ -57,6 +57,11 @@ impl Applier {
     /// Gives the earliest drift. Without one, the baselines move on.
     pub(super) async fn look(&mut self, watch: &mut Watch) -> Result<Option<Stop>> {
         let (began, ours, mut drifts) = (Instant::now(), self.node.coordinator.catalog.latest(), Vec::new());
+        if !self.keeps_baselines && ours.cluster_version() >= ClusterVersion::V10 {
+            let stored = interrupt::caught(|| ours.subscription(&self.name))?;
+            self.has_changed_tables |= stored.is_some_and(|(it, _)| it.tables != self.subscription.tables);
+            self.keeps_baselines = true;
+        }
         let copied = || self.subscription.tables.iter().filter(|table| table.is_copied);
         watch.look = in_time(watch.source.look(&self.subscription.publications, copied())).await?;
         for table in copied() {
@@ -96,11 +101,15 @@ impl Applier {
     /// For when all transactions before the drift have been applied. One that lasts is recorded, so that it outlives its traces.
     pub(super) async fn halt(&mut self, Drift { oid, error, lasts, .. }: Drift) -> Error {
         let baseline = self.subscription.tables.iter_mut().find(|it| it.oid == oid).and_then(|it| it.baseline.as_mut());
-        if let Some(baseline) = baseline.filter(|it| lasts && self.keeps_baselines && it.divergence.is_none()) {
+        if let Some(baseline) = baseline.filter(|it| lasts && it.divergence.is_none()) {
             (baseline.divergence, self.has_changed_tables) = (Some(error.message.clone()), true);
-            if let Err(failure) = self.commit(self.position).await {
-                return failure;
-            }
+        }
+        if self.keeps_baselines
+            && self.has_changed_tables
+            && lasts
+            && let Err(failure) = self.commit(self.position).await
+        {
+            return failure;
         }
         if error.hint.as_ref().is_some_and(|hint| hint != relations::COPY_AGAIN) {
             return error;
@@ -109,6 +118,7 @@ impl Applier {
         let accept = format!(
             "To go on with the rows of all tables as they are, run ALTER SUBSCRIPTION {name} SKIP (lsn = '{place}')."
         );
-        error.with_hint(format!("{} {accept}", relations::COPY_AGAIN))
+        let copy = if self.keeps_baselines { relations::COPY_AGAIN } else { relations::COPY_BY_HAND };
+        error.with_hint(format!("{copy} {accept}"))
     }
 }

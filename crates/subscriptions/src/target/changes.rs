@@ -12,7 +12,7 @@ use timeouts::Deadline;
 use super::{Begun, Target};
 use crate::{
     fold::{Fold, Row},
-    identity::{CLEARER_IDENTITY, Identity, Kind},
+    identity::{Identity, Kind, hint_at_clearer_identity},
     relations,
     source::pgoutput::{Field, Relation, Tuple},
 };
@@ -81,7 +81,7 @@ fn names_several(relation: &Relation, identity: &Identity) -> Error {
     let message = format!("a change of one row of the source's table \"{}\" fits several rows here", relation.name);
     Error::new(SqlState::CARDINALITY_VIOLATION, message)
         .with_detail(format!("The source names its row only by ({columns})."))
-        .with_hint(format!("Delete the rows that the source does not have. {CLEARER_IDENTITY}"))
+        .with_hint(format!("Delete the rows that the source does not have. {}", hint_at_clearer_identity()))
 }
 
 /// It names only what some row needs, since each part makes the statement dearer.
