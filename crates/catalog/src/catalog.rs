@@ -453,7 +453,16 @@ impl Catalog {
 
     /// The segments that only older snapshots read, each with this node's replica that should have its file.
     pub fn replaced_segments(&self) -> impl Iterator<Item = (model::Replica, Segment)> + use<> {
-        self.node.follower.mirror.lock().replaced()
+        self.node.follower.mirror.lock().replaced(None)
+    }
+
+    /// Those of a shard that this node's `replica` is about to join.
+    pub fn replaced_segments_for(
+        &self,
+        shard: ShardId,
+        replica: model::Replica,
+    ) -> impl Iterator<Item = (model::Replica, Segment)> + use<> {
+        self.node.follower.mirror.lock().replaced(Some((shard, replica)))
     }
 
     /// Those that have segments now, which may be later than `latest`.

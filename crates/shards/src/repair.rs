@@ -78,6 +78,8 @@ impl Shards {
             }
         }
         if lacks_only_lost && catalog.latest().incoming(shard).contains(&replica) {
+            // Once it is ready, the next replica may go, and open transactions and bookmarks need it too.
+            self.mend(catalog.replaced_segments_for(shard, replica), false, pace).await;
             gate::pass("complete").await;
             catalog.take_steps(vec![Step::Complete { shard, replica }]).await?;
         }

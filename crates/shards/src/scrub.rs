@@ -9,7 +9,7 @@ use std::{
 
 use catalog::{Segment, Step};
 use memory::TheNode;
-use model::Result;
+use model::{Replica, Result};
 use tokio::time::sleep;
 
 use crate::{
@@ -163,7 +163,11 @@ impl Shards {
     /// Fetches the missing files that only older snapshots read, and the damaged ones if it `reads_all`. The catalog
     /// records no loss of these, so repair never hears of them.
     pub(crate) async fn mend_replaced(&self, reads_all: bool, pace: Pace) {
-        for (replica, segment) in self.0.catalog.replaced_segments() {
+        self.mend(self.0.catalog.replaced_segments(), reads_all, pace).await
+    }
+
+    pub(crate) async fn mend(&self, replaced: impl Iterator<Item = (Replica, Segment)>, reads_all: bool, pace: Pace) {
+        for (replica, segment) in replaced {
             let file = FileId::in_replica(&segment, replica);
             let (disk, bytes) = (self.0.disk.clone(), segment.bytes);
             let is_there = move || file.stored_bytes(&disk) == Some(bytes);

@@ -133,8 +133,12 @@ impl Mirror {
         }
     }
 
-    /// The segments that only older snapshots read, each with this node's replica that should have its file.
-    pub fn replaced(&mut self) -> impl Iterator<Item = (Replica, Segment)> + use<> {
+    /// The segments that only older snapshots read, each with this node's replica that should have its file. With
+    /// `incoming`, they are all those of the shard that this replica is about to join.
+    pub fn replaced(
+        &mut self,
+        incoming: Option<(ShardId, Replica)>,
+    ) -> impl Iterator<Item = (Replica, Segment)> + use<> {
         let (me, store, gc_watermark) = (self.me, self.store.clone(), self.records.gc_watermark);
         let replicas: Arc<BTreeSet<_>> = Arc::new(self.replicas().collect());
         let latest = self.latest();
@@ -149,7 +153,10 @@ impl Mirror {
                     let is_short = listing.segment.copies_on(&shard.replicas) < listing.segment.holders.len();
                     shard.replicas.iter().find(|it| is_short && it.node == me && it.generation > listing.added.0)
                 };
-                let replica = listing.segment.holders.iter().find(is_ours).or_else(heir);
+                let replica = match &incoming {
+                    Some((shard, replica)) => Some(replica).filter(|_| listing.segment.shard == *shard),
+                    None => listing.segment.holders.iter().find(is_ours).or_else(heir),
+                };
                 let Some(&replica) = replica.filter(|_| listing.outlives(gc_watermark)) else { return Ok(None) };
                 // After a split, the same file is also listed under the new shard.
                 let prefix = Space::File.key(listing.segment.id.numbers());
@@ -158,7 +165,8 @@ impl Mirror {
             };
             in_batches(store.clone(), Space::RemovedListing.key([manifest.number()]), read).flatten()
         };
-        self.manifests.clone().into_iter().flat_map(of_manifest)
+        let matters = move |it: &ManifestId| incoming.is_none_or(|(shard, _)| ManifestId::holding(shard).contains(it));
+        self.manifests.clone().into_iter().filter(matters).flat_map(of_manifest)
     }
 
     /// This node's, at any version since the GC watermark, with their generations.
