@@ -1,11 +1,12 @@
 //! Many DISTINCT aggregates over one input, which is read again for each of their arguments.
 //!
 //! Otherwise every row is repeated once for each argument, in all of their columns, which is quadratic in their number.
+//! Percentiles and `mode` are among them, and would sort all that once for each argument.
 
 use itertools::Itertools;
 use model::{Aggregate, AggregateCall, Column, Expr, Physical, Result, Type, Value, logical::Logical};
 
-use super::{Builder, Rankings, grouping::can_roll_up_distinct, is_one_of, sharing::is_cheap, tree};
+use super::{Builder, Candidates, Rankings, grouping::can_roll_up_distinct, is_one_of, sharing::is_cheap, tree};
 
 /// Each aggregation has its own exchange. For only two arguments that costs more than it saves, unless one is a text or a
 /// UUID, which would be copied to be blanked, and would make every key wide (journal 2883).
@@ -36,15 +37,19 @@ impl Builder {
         input: &mut Logical,
         keys: &mut Vec<Column>,
         sets: &[Vec<usize>],
-        plain: &[AggregateCall],
-        distinct: &[AggregateCall],
+        (plain, distinct): (&[AggregateCall], &[AggregateCall]),
+        rankings: &Rankings,
     ) -> Result<Option<Logical>> {
+        if rankings.values().any(Candidates::reads_columns) {
+            return Ok(None);
+        }
         let of_arguments = |args| distinct.iter().filter(|call| &call.args == args).cloned().collect_vec();
         let lists = distinct.iter().map(|call| &call.args).unique().map(of_arguments).collect_vec();
         let is_wide = |it: &Column| matches!(it.ty.physical(), Physical::Utf8 | Physical::Bytes16);
         let least = match is_cheap(input) && !tree::is_volatile(input) {
             true => LEAST_ARGUMENTS - usize::from(distinct.iter().flat_map(|call| &call.args).any(is_wide)),
-            false => LEAST_ARGUMENTS_TO_HOLD,
+            false if rankings.is_empty() => LEAST_ARGUMENTS_TO_HOLD,
+            false => LEAST_ARGUMENTS,
         };
         if sets.len() > 1 && !(lists.len() <= MOST_AGGREGATIONS && can_roll_up_distinct(keys, sets, plain, distinct)) {
             return Ok(None);
@@ -54,7 +59,7 @@ impl Builder {
         }
         let (shares, mut classes) = (lists.len() > MOST_AGGREGATIONS, Vec::<Vec<Calls>>::new());
         for list in lists {
-            match classes.iter_mut().find(|class| shares && are_alike(&class[0], &list)) {
+            match classes.iter_mut().find(|class| shares && are_alike(&class[0], &list, rankings)) {
                 Some(class) => class.push(list),
                 None => classes.push(vec![list]),
             }
@@ -66,12 +71,12 @@ impl Builder {
         let mut parts = Vec::new();
         for class in classes {
             parts.push(match &class[..] {
-                [only] => self.aggregate_copy(input, (keys, sets), Vec::new(), only.clone())?,
-                _ => self.aggregate_alike(input, keys, &class)?,
+                [only] => self.aggregate_copy(input, (keys, sets), (Vec::new(), only.clone()), rankings)?,
+                _ => self.aggregate_alike(input, keys, &class, rankings)?,
             });
         }
         if !plain.is_empty() {
-            parts.push(self.aggregate_copy(input, (keys, sets), plain.to_vec(), Vec::new())?);
+            parts.push(self.aggregate_copy(input, (keys, sets), (plain.to_vec(), Vec::new()), rankings)?);
         }
         keys.splice(..0, (sets.len() > 1).then(|| parts[0].1[0]));
         let (outputs, mut inputs) = (plain.iter().chain(distinct).map(|call| call.output).collect_vec(), Vec::new());
@@ -103,10 +108,11 @@ impl Builder {
         &mut self,
         input: &Logical,
         (keys, sets): (&[Column], &[Vec<usize>]),
-        mut plain: Calls,
-        mut distinct: Calls,
+        (mut plain, mut distinct): (Calls, Calls),
+        rankings: &Rankings,
     ) -> Result<Part> {
         let ((mut copy, renaming), mut results) = (self.copy(input)?, Vec::new());
+        let originals = distinct.clone();
         for call in plain.iter_mut().chain(&mut distinct) {
             tree::call_columns_mut(call).for_each(|column| *column = renaming[column]);
             let own = self.twin(call.output);
@@ -117,11 +123,18 @@ impl Builder {
             let set = self.roll_up_distinct(&mut copy, &mut keys, sets, (&plain, &distinct));
             return Ok((copy, set.into_iter().chain(keys).collect(), results));
         }
-        Ok((self.aggregate(copy, keys.clone(), plain, distinct, &Rankings::new()), keys, results))
+        let rankings = rankings_of(&distinct, &originals, rankings);
+        Ok((self.aggregate(copy, keys.clone(), plain, distinct, &rankings), keys, results))
     }
 
     /// Puts the values of all arguments into one column, and groups by the number of the argument too.
-    fn aggregate_alike(&mut self, input: &Logical, keys: &[Column], class: &[Calls]) -> Result<Part> {
+    fn aggregate_alike(
+        &mut self,
+        input: &Logical,
+        keys: &[Column],
+        class: &[Calls],
+        rankings: &Rankings,
+    ) -> Result<Part> {
         let mut inputs = Vec::new();
         for (number, calls) in class.iter().enumerate() {
             let (mut copy, renaming) = self.copy(input)?;
@@ -145,15 +158,22 @@ impl Builder {
             results.extend(list.iter().map(|call| call.output).zip(calls.iter().map(result)));
         }
         let values = Logical::Union { inputs, columns: [&own_keys[..], &[value, number]].concat() };
-        let part = self.aggregate(values, [&own_keys[..], &[number]].concat(), Vec::new(), calls, &Rankings::new());
+        let rankings = rankings_of(&calls, &class[0], rankings);
+        let part = self.aggregate(values, [&own_keys[..], &[number]].concat(), Vec::new(), calls, &rankings);
         Ok((part, own_keys, results))
     }
 }
 
+/// Gives each of the `copies` the ranking of its original.
+fn rankings_of(copies: &Calls, originals: &Calls, rankings: &Rankings) -> Rankings {
+    let pairs = copies.iter().zip(originals);
+    pairs.filter_map(|(copy, original)| Some((copy.output, rankings.get(&original.output)?.clone()))).collect()
+}
+
 /// Whether both apply the same functions to one argument of the same type.
-fn are_alike(ours: &Calls, theirs: &Calls) -> bool {
+fn are_alike(ours: &Calls, theirs: &Calls, rankings: &Rankings) -> bool {
     let shape = |call: &AggregateCall| match (&call.args[..], &call.order[..]) {
-        ([argument], []) => Some((call.function, argument.ty, call.output.ty)),
+        ([argument], []) => Some((call.function, argument.ty, call.output.ty, rankings.get(&call.output))),
         _ => None,
     };
     ours.len() == theirs.len() && ours.iter().zip(theirs).all(|(a, b)| shape(a).is_some() && shape(a) == shape(b))

@@ -26,6 +26,15 @@ pub enum Candidates {
     FromCeiling(Expr),
 }
 
+impl Candidates {
+    pub fn reads_columns(&self) -> bool {
+        match self {
+            Self::Commonest => false,
+            Self::Reaching(at) | Self::FromFloor(at) | Self::FromCeiling(at) => !at.columns().is_empty(),
+        }
+    }
+}
+
 /// By the output of the call that they are for.
 pub type Rankings = HashMap<Column, Candidates>;
 

@@ -255,7 +255,7 @@ impl QueryBinder<'_> {
         let mut set = match (sets.len() > 1, distinct_calls.is_empty()) {
             (true, true) => self.builder.roll_up(plan, &mut keys, &sets, &plain)?,
             (true, false) if rankings.is_empty() => {
-                match self.builder.aggregate_apart(plan, &mut keys, &sets, &plain, &distinct_calls)? {
+                match self.builder.aggregate_apart(plan, &mut keys, &sets, (&plain, &distinct_calls), &rankings)? {
                     Some(apart) => {
                         *plan = apart;
                         Some(keys.remove(0))
@@ -271,8 +271,8 @@ impl QueryBinder<'_> {
             let all_keys = set.iter().chain(&keys).copied().collect_vec();
             self.builder.add_floats_in_order(plan, &all_keys, &mut plain);
             self.builder.add_distinct_floats(plan, &all_keys, &mut distinct_calls);
-            let may_split = set.is_none() && rankings.is_empty();
-            let apart = may_split.then(|| self.builder.aggregate_apart(plan, &mut keys, &[], &plain, &distinct_calls));
+            let calls = (&plain[..], &distinct_calls[..]);
+            let apart = set.is_none().then(|| self.builder.aggregate_apart(plan, &mut keys, &[], calls, &rankings));
             *plan = match apart.transpose()?.flatten() {
                 Some(apart) => apart,
                 None => self.builder.aggregate(tree::take(plan), all_keys, plain, distinct_calls, &rankings),
