@@ -90,3 +90,20 @@ async fn a_session_that_is_idle_in_a_transaction_for_too_long_is_ended() {
     assert_eq!(outside.row("SELECT count(*) FROM t").await, "0");
     assert_eq!(outside.row("SHOW idle_in_transaction_session_timeout").await, "10ms");
 }
+
+#[tokio::test]
+async fn sessions_can_be_counted_and_ended_although_their_statements_are_too_many_to_list() {
+    crate::harness::allow_many_files();
+    let cluster = Cluster::start(3).await;
+    let (admin, mut idle) = (cluster.connect(1).await, Vec::new());
+    for at in 0..1200 {
+        idle.push(cluster.connect(1 + at % 3).await);
+        idle[at].run(&format!("SELECT 1 /* {} */", "x".repeat(1000))).await;
+    }
+    assert_eq!(admin.row("SELECT count(*) FROM pg_stat_activity").await, "1201");
+    let with_texts = "SELECT count(*) FROM pg_stat_activity WHERE pid % 2 = 0 AND query LIKE 'SELECT 1 /* x%'";
+    assert_ne!(admin.row(with_texts).await, "0");
+    let ended =
+        admin.rows("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid()").await;
+    assert_eq!(ended, ["t"; 1200]);
+}

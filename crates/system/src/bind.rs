@@ -91,7 +91,7 @@ pub async fn bind(
     if named.is_empty() || matches!(parameters, Parameters::Declared(_)) {
         return Ok((bound, None));
     }
-    let Reads { profiles, skew, shard_states, of_queries, of_history, of_sessions, of_audit } =
+    let Reads { profiles, session_texts, skew, shard_states, of_queries, of_history, of_sessions, of_audit } =
         names.facts.reads(&mut bound.statement);
     drop(bound);
     let (node, heard) = (&scope.node, &mut names.facts.heard);
@@ -128,7 +128,8 @@ pub async fn bind(
                 sessions::VIEW => {
                     check_lists_sessions(&view.snapshot)?;
                     let request = Request { viewer, wanted: of_sessions.clone(), with_profiles: false, limit_bytes };
-                    heard.sessions = peers.sessions(&nodes, request).await?;
+                    let with_texts = session_texts || version < model::ClusterVersion::V10;
+                    heard.sessions = peers.sessions(&nodes, request, with_texts).await?;
                 }
                 audit::VIEW => {
                     let request = Request { viewer, wanted: of_audit.clone(), with_profiles: false, limit_bytes };

@@ -173,7 +173,10 @@ fn serve(
                     Ok(model::encode(&transactions.entries(&catalog, limit_bytes)))
                 }
                 Question::Sessions(request) => {
-                    Ok(model::encode(&choose(sessions.entries(request.viewer), &governor, request).await))
+                    Ok(model::encode(&choose(sessions.entries(request.viewer, true), &governor, request).await))
+                }
+                Question::SessionsWithoutTexts(request) => {
+                    Ok(model::encode(&choose(sessions.entries(request.viewer, false), &governor, request).await))
                 }
                 Question::Signal { pids, terminates, viewer } => {
                     let signal = if terminates { Signal::Terminate } else { Signal::Cancel };

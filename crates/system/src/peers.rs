@@ -68,6 +68,8 @@ pub enum Question {
     Following,
     /// Asked from cluster version 9 on.
     Audit(Request),
+    /// Asked from cluster version 10 on, for a statement that does not read the column `query`.
+    SessionsWithoutTexts(Request),
 }
 
 /// Asks for a node's `Part` of a list of statements.
@@ -173,8 +175,9 @@ impl Peers {
         request.wanted.gather((audit::VIEW, &nodes), request.limit_bytes, ask).await
     }
 
-    pub async fn sessions(&self, nodes: &[NodeId], request: Request) -> Result<Vec<sessions::Entry>> {
-        self.statements((sessions::VIEW, nodes), request, Question::Sessions).await
+    pub async fn sessions(&self, nodes: &[NodeId], request: Request, with_texts: bool) -> Result<Vec<sessions::Entry>> {
+        let question = if with_texts { Question::Sessions } else { Question::SessionsWithoutTexts };
+        self.statements((sessions::VIEW, nodes), request, question).await
     }
 
     /// Leaves out the nodes that do not answer. An error of the condition is the statement's.

@@ -112,9 +112,10 @@ impl Sessions {
         Activity { sessions: self.clone(), number, open }
     }
 
-    pub(crate) fn entries(&self, viewer: Viewer) -> Vec<Entry> {
+    pub(crate) fn entries(&self, viewer: Viewer, with_texts: bool) -> Vec<Entry> {
         let shown = |open: &Arc<Open>| {
-            let entry = open.entry.lock().clone();
+            let mut entry = open.entry.lock().clone();
+            entry.doing.iter_mut().filter(|_| !with_texts).for_each(|doing| doing.query = String::new());
             Entry { doing: entry.doing.filter(|_| viewer.may_see(open.user_id)), ..entry }
         };
         self.open.lock().values().map(shown).collect()

@@ -18,6 +18,7 @@ use crate::{
 /// What a statement needs of these views, where it is costly to find out.
 pub struct Reads {
     pub profiles: bool,
+    pub session_texts: bool,
     pub skew: bool,
     pub shard_states: bool,
     pub of_queries: Wanted,
@@ -32,6 +33,7 @@ impl Facts<'_> {
             let (of_queries, of_history) = (Wanted::all(), Wanted::all());
             return Reads {
                 profiles: true,
+                session_texts: true,
                 skew: true,
                 shard_states: true,
                 of_queries,
@@ -49,6 +51,7 @@ impl Facts<'_> {
         let (queries, history) = (self.queries(), self.history());
         Reads {
             profiles: reads_any(&["profile"], &queries) || reads_any(&["profile"], &history),
+            session_texts: reads_any(&["query"], &self.sessions()),
             skew: reads_any(&["shard_skew", "node_skew"], &self.sizes()),
             shard_states: reads_any(&["state", "is_owner"], &self.shards()),
             of_sessions: wanted_of(&operators, &self.sessions()),
