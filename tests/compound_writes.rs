@@ -57,3 +57,40 @@ async fn a_race_loses_no_row_and_no_function() {
     assert_eq!(patiently(first.query_one(sql, &[&5, &2])).await.unwrap().get::<_, i32>(0), 7);
     assert_eq!(second.row(TOTALS).await, "NULL|7");
 }
+
+#[tokio::test]
+async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
+    let cluster = Cluster::on_files_with(1, "--memory 128MiB --threads 2 --spill 40MiB").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE live AS SELECT id, md5(id::text) AS s FROM generate_series(1::bigint, 300000) id").await;
+    client.run("CREATE TABLE archive (LIKE live); CREATE USER ann PASSWORD 'secret' RIGHTS read").await;
+    client.run("CREATE RESOURCE GROUP favored WITH (CPU_WEIGHT = 500); ALTER ROLE ann RESOURCE GROUP favored").await;
+    let ann = crate::derived::as_ann(&cluster).await;
+    ann.run("SET shardline.query_memory = '4MB'").await;
+    cluster.close_gate("write");
+    let take_all_space = async {
+        cluster.held_at("write").await;
+        assert_eq!(ann.state("SELECT md5(n::text) FROM generate_series(1, 100000000) n ORDER BY 1").await, "53100");
+        cluster.open_gate("write");
+    };
+    let sql = "WITH gone AS (DELETE FROM live RETURNING *) INSERT INTO archive SELECT * FROM gone";
+    tokio::join!(client.run(sql), take_all_space);
+    assert_eq!(client.row(TOTALS).await, "NULL|45000150000");
+}
+
+#[tokio::test]
+async fn a_write_whose_input_has_found_no_room_keeps_no_work_and_succeeds() {
+    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 1 --spill 56MiB").await;
+    let client = cluster.connect(1).await;
+    let noise = Vec::from_iter((0..6).map(|salt| format!("decode(md5(id || '{salt}'), 'hex')"))).join(" || ");
+    client.run("CREATE TABLE live (id bigint, k bigint, s bytea); CREATE TABLE archive (LIKE live)").await;
+    client.run("CREATE TABLE kinds AS SELECT n % 1000 AS k, n FROM generate_series(0, 7999) n").await;
+    client.run("SET shardline.keep_work = always").await;
+    let made = format!(
+        "INSERT INTO live SELECT id, id % 1000, {noise} FROM generate_series(1::bigint, 480000) id RETURNING *"
+    );
+    client
+        .run(&format!("WITH made AS ({made}) INSERT INTO archive SELECT n, k, s FROM made JOIN kinds USING (k)"))
+        .await;
+    assert_eq!(client.row("SELECT count(*) FROM archive").await, "3840000");
+}

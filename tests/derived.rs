@@ -47,7 +47,7 @@ async fn reads_derived(client: &Client, sql: &str) -> bool {
     client.rows(&format!("EXPLAIN ANALYZE {sql}")).await.iter().any(|line| line.contains("Derived table"))
 }
 
-async fn as_ann(cluster: &Cluster) -> Client {
+pub async fn as_ann(cluster: &Cluster) -> Client {
     let dsn = cluster.node(1).dsn.replace(&format!("shardline:{}", cluster.password()), "ann:secret");
     Client::connect(&dsn).await.unwrap()
 }

@@ -403,3 +403,53 @@ async fn many_copies_of_long_lines_on_many_threads_stay_within_the_budget() {
     gauge.assert_within(256);
     eventually("a lone COPY has room", async || load(0).await == 20).await;
 }
+
+/// Beyond 16 arguments, those that are alike share an aggregation.
+#[tokio::test]
+async fn percentiles_of_many_columns_spill_nothing_and_equal_those_of_each() {
+    let cluster = Cluster::start_with(3, "--spill 64MiB").await;
+    let client = cluster.connect(1).await;
+    let values =
+        Vec::from_iter((0..20).map(|n| format!("nullif(i * {} % {}, 7)::int AS c{n}", 7919 + 2 * n, 20011 - n)));
+    client
+        .run(&format!(
+            "CREATE TABLE t AS SELECT i % 3 AS g, {} FROM generate_series(1::bigint, 30000) i",
+            values.join(", ")
+        ))
+        .await;
+    let calls = [
+        "median(#)",
+        "mode() WITHIN GROUP (ORDER BY #)",
+        "percentile_disc(0.9) WITHIN GROUP (ORDER BY # DESC)",
+        "percentile_disc(0.1) WITHIN GROUP (ORDER BY # DESC)",
+        "count(DISTINCT #)",
+    ];
+    for (columns, kinds) in [(12, 1), (12, 5), (20, 5)] {
+        let each = Vec::from_iter((0..columns).map(|n| calls[n % kinds].replace('#', &format!("c{n}"))));
+        for (source, groups) in
+            [("t", "WHERE g >= 0"), ("t", "WHERE g < 0"), ("(SELECT DISTINCT * FROM t) d", "GROUP BY g ORDER BY g")]
+        {
+            let mut expected = vec![String::new(); if groups.starts_with("GROUP") { 3 } else { 1 }];
+            for call in each.iter().map(String::as_str).chain(["count(*)"]) {
+                let rows = client.rows(&format!("SELECT {call} FROM {source} {groups}")).await;
+                expected.iter_mut().zip(rows).for_each(|(row, value)| *row += &format!("{value}|"));
+            }
+            assert_eq!(
+                client.rows(&format!("SELECT {}, count(*), '' FROM {source} {groups}", each.join(", "))).await,
+                expected
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_lone_copy_of_a_wide_table_fits_however_many_threads_there_are() {
+    let cluster = Cluster::start_with(1, "--memory 128MiB --threads 16").await;
+    let client = cluster.connect(1).await;
+    let columns = Vec::from_iter((0..1000).map(|n| format!("c{n} bigint")));
+    client.run(&format!("CREATE TABLE t (id bigint, {})", columns.join(", "))).await;
+    let rows = String::from_iter((0..10_000).map(|id| format!("{id}{}\n", "\t1".repeat(1000))));
+    let copied = client.copy("COPY t FROM STDIN", rows).await.map_err(|error| error.code().unwrap().code().to_owned());
+    assert!(copied == Ok(10_000) || copied == Err("53200".into()), "{copied:?}");
+    crate::known_bug::may_show("a lone COPY of a wide table fits on many threads", copied.is_ok());
+}

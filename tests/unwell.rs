@@ -113,3 +113,13 @@ async fn the_tickets_that_an_unwell_node_holds_go_to_others() {
     assert_eq!(client.row(HEAVY).await, "5000000");
     fs::remove_file(cluster.node(2).data.join("control-stuck")).unwrap();
 }
+
+/// A node whose machine has since become overloaded would testify against one that is still at work.
+#[test]
+fn a_node_that_has_long_been_idle_vouches_for_no_pace() {
+    let (meter, turn) = (memory::PaceMeter::default(), std::time::Duration::from_millis(1));
+    (0..1000).for_each(|_| meter.add_turn(turn, turn));
+    assert!(meter.slowdown().is_some());
+    std::thread::sleep(1500 * turn);
+    crate::known_bug::shows("only a recent pace makes another node a straggler", meter.slowdown().is_none());
+}

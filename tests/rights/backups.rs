@@ -95,3 +95,17 @@ async fn a_restore_grants_nothing_by_the_clusters_default_privileges() {
     assert_eq!([ann.state("TABLE hr.pay").await, ann.state("CREATE TABLE closed.t (a int)").await], ["42501"; 2]);
     assert_eq!(ann.row("CREATE TABLE stays.t (a int); TABLE hr.total").await, "30");
 }
+
+#[tokio::test]
+async fn users_with_hundreds_of_memberships_come_back() {
+    let (old, new) = tokio::join!(Cluster::start(1), Cluster::start(1));
+    let (admin, groups) = (old.connect(1).await, Vec::from_iter((0..400).map(|n| format!("store_{n}"))));
+    admin.run(&String::from_iter(groups.iter().map(|group| format!("CREATE ROLE {group};")))).await;
+    for user in 0..12 {
+        admin.run(&format!("CREATE USER u{user}; GRANT {} TO u{user}", groups.join(", "))).await;
+        admin.run(&format!("GRANT store_{user}, store_99 TO u{user} WITH ADMIN OPTION")).await;
+    }
+    admin.run("BEGIN; REVOKE store_1 FROM u0; SAVEPOINT s; REVOKE store_2 FROM u0; ROLLBACK TO s; COMMIT").await;
+    let counts = "SELECT count(*), count(*) FILTER (WHERE admin_option) FROM pg_auth_members";
+    assert_eq!(restored(&old, &new).await.row(counts).await, "4799|24");
+}

@@ -6,7 +6,7 @@ use catalog_copy::protocol::{Answer, Request};
 use futures::{StreamExt, stream};
 use health::{Evidence, Monitor, Reading, Resource};
 use memory::TheNode;
-use model::{ClusterVersion, Error, NodeId, QueryId};
+use model::{ClusterVersion, Error, Incarnation, NodeId, QueryId};
 use timeouts::{LEAVING_EVERY, NOTICE_EVERY, NOTICE_TIMEOUT, RETURN_PROBE};
 use tokio::time::{Instant, sleep, timeout};
 use transport::Health;
@@ -63,6 +63,13 @@ impl Catalog {
     /// Whether the node has been started again within this time.
     pub fn has_restarted(&self, node: NodeId, within: Duration) -> bool {
         self.node.transport.since_restart_of(node).is_some_and(|since| since <= within)
+    }
+
+    /// The node's process, if it answers now.
+    pub async fn process_of(&self, node: NodeId) -> Option<Incarnation> {
+        let transport = &self.node.transport;
+        let call = transport.call::<_, Answer>(node, Request::Vitals.service(), &Request::Vitals);
+        timeout(RETURN_PROBE, call).await.ok()?.ok().map(|_| transport.latest_incarnation(node))
     }
 
     /// Whether the node can be reached now, and nothing is held against it. One whose disk hangs, or whose link loses

@@ -31,8 +31,7 @@ impl Run {
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
         }
-        // A replica that is made while the statement waits for a shard has had nobody to get the files from.
-        let latest = self.scope.node.catalog.latest();
+        let mut latest = self.scope.node.catalog.latest();
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
         let mut retries = Retries::new(&snapshot, self, &work);
@@ -114,6 +113,10 @@ impl Run {
                 }
                 Err(Setback::Failed(error)) => {
                     let culprit = self.culprit_of(&error, &work, retries.idle()).await?;
+                    // A replica that is made while the statement waits for a shard has had nobody to get the files from.
+                    if !retries.failover.hopes_for_a_return() {
+                        latest = node.catalog.latest();
+                    }
                     if self.use_later_replicas(&latest, &[retries.failover.avoided(), &[culprit]].concat()) {
                         retries.failover.set_map(self.view.snapshot.shard_map().as_ref().clone());
                     }
@@ -122,6 +125,7 @@ impl Run {
                     retries.failed(error, culprit, neighbours_of(&self.view.snapshot, culprit)).boxed().await?;
                 }
             }
+            work.loss_of_input().cloned().map_or(Ok(()), Err)?;
             retries.attempt.restart();
         }
     }
@@ -162,7 +166,7 @@ impl Run {
             Work::Load(query, goal, rows) => {
                 let planned = self.plan(query, goal, avoided)?;
                 tokio::select! {
-                    finished = self.run_stages(planned, Some(rows.read()), avoided) => Ok(finished?),
+                    finished = self.run_stages(planned, Some(rows), avoided) => Ok(finished?),
                     setback = retries.bad_news(work).boxed() => Err(setback),
                 }
             }
@@ -186,6 +190,10 @@ impl Run {
 
     /// Waits for a ticket that suits the plan, and gives the plan back if the wait was short and its replica group stands.
     async fn admit(&mut self, planned: Planned) -> Result<(&Ticket, Option<Planned>)> {
+        // A group's ticket stands for no memory on the other nodes.
+        if self.ticket.group().is_some() && planned.replica_group().is_none() {
+            self.ticket.release();
+        }
         if planned.is_light() {
             self.ticket.take_on_credit();
         }

@@ -5,6 +5,7 @@
 //!
 //! This is a state machine without clocks or I/O: news and failures go in, and decisions come out. `retry` drives it.
 
+mod crashes;
 mod moves;
 mod roster;
 
@@ -17,7 +18,10 @@ use timeouts::{
     PROMISED_DELAY, PROMISED_ERROR, RETRY_PAUSE, STALL_LIMIT, UNWELL_WAIT,
 };
 
-pub use self::roster::{Probe, Rank, Ranks, worst_of};
+pub use self::{
+    crashes::{Crashes, Finding},
+    roster::{Probe, Rank, Ranks, worst_of},
+};
 use self::{
     moves::Moves,
     roster::{Reason, Roster},
@@ -254,6 +258,11 @@ impl<'a> Failover<'a> {
     /// Whether the statement has a shard without a replica, and the return of one would still save it.
     pub fn hopes_for_a_return(&self) -> bool {
         self.outage.is_some() && self.trouble != Trouble::Hang
+    }
+
+    /// Whether the error is the first news that a node in use cannot be reached.
+    pub fn may_be_a_death(&self, error: &Error) -> bool {
+        Reason::of(error) == Reason::Unreachable && error.culprit.is_some_and(|node| !self.roster.has_failed(node))
     }
 
     /// Takes an absent node back, if the probe shows that it can work again.

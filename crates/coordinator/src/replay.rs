@@ -1,7 +1,4 @@
-use std::sync::{
-    Arc, OnceLock,
-    atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::sync::{Arc, OnceLock};
 
 use arrow::{
     array::{AsArray, BinaryArray, Int64Array, RecordBatch},
@@ -33,7 +30,7 @@ const SHARE_BYTES_PER_PACKER: usize = 48 << 20;
 #[derive(Clone)]
 pub struct Replay {
     state: Arc<Mutex<State>>,
-    is_whole: Arc<AtomicBool>,
+    loss: Arc<OnceLock<Error>>,
     disk_failure: Arc<(OnceLock<Error>, Notify)>,
     account: Account,
 }
@@ -79,7 +76,7 @@ impl Replay {
         };
         Self {
             state: Arc::new(Mutex::new(state)),
-            is_whole: Arc::new(true.into()),
+            loss: Arc::default(),
             disk_failure: Arc::default(),
             account: account.clone(),
         }
@@ -87,7 +84,16 @@ impl Replay {
 
     /// Whether `read` can still start from the first row.
     pub fn is_whole(&self) -> bool {
-        self.is_whole.load(Relaxed)
+        self.loss().is_none()
+    }
+
+    /// Why it cannot.
+    pub fn loss(&self) -> Option<&Error> {
+        self.loss.get()
+    }
+
+    fn note_loss(&self, cause: &Error) {
+        self.loss.get_or_init(|| cause.clone());
     }
 
     /// Ends, for one caller only, when this node's disk has failed in a way that will fail its segments too. The rows then
@@ -125,13 +131,14 @@ impl Replay {
             };
             return kept
                 .ok_or_else(|| state.shortage.clone().unwrap_or_else(no_room))?
+                .inspect_err(|error| _ = (error.state == SqlState::DISK_FULL).then(|| self.note_loss(error)))
                 .and_then(|kept| unpack(&kept, &state.schema))
                 .map(Some);
         }
         state.failure.clone().map_or(Ok(()), Err)?;
         let next = state.client.try_next().await.inspect_err(|error| {
             state.failure = Some(error.clone());
-            self.is_whole.store(false, Relaxed);
+            self.note_loss(error);
         });
         let Some((batch, packed)) = next? else { return Ok(None) };
         (state.received, state.schema) = (state.received + 1, batch.schema());
@@ -151,8 +158,8 @@ impl Replay {
             }
         };
         if let Some(Err(error)) = state.spool.as_mut().map(|spool| self.account.watch().run(|| keep(spool))) {
+            self.note_loss(&error);
             (state.spool, state.shortage) = (None, Some(error).filter(|it| it.state == SqlState::OUT_OF_MEMORY));
-            self.is_whole.store(false, Relaxed);
         }
         Ok(Some(batch))
     }

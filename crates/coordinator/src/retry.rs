@@ -4,9 +4,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use catalog::{Catalog, MemberState, Snapshot};
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
-use model::{Assignment, Error, NodeId, QueryId, Result, TableId, logical::Query, plan::Stage};
+use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::{Deadline, LAST_TRY, NOTICE_LASTS, PROBE_EVERY, RETRY_PAUSE, STALL_LIMIT, SUSPECTS_READ_EVERY};
 use tokio::time::{Instant, sleep, timeout};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use crate::failover::Setback;
 use crate::{
     Run, Tracker, Wait,
-    failover::{Failover, Failure, News, Probe, Rank, Running, worst_of},
+    failover::{Crashes, Failover, Failure, Finding, News, Probe, Rank, Running, worst_of},
     replay::Replay,
 };
 
@@ -33,7 +33,12 @@ impl Work {
     }
 
     pub fn can_start_again(&self) -> bool {
-        !matches!(self, Self::Load(.., rows) if !rows.is_whole())
+        self.loss_of_input().is_none()
+    }
+
+    /// Why its input cannot be read again.
+    pub fn loss_of_input(&self) -> Option<&Error> {
+        if let Self::Load(.., rows) = self { rows.loss() } else { None }
     }
 }
 
@@ -55,6 +60,9 @@ pub struct Retries<'a> {
     last_milestone: Option<Instant>,
     /// When each node last failed an attempt, or was left.
     last_used: BTreeMap<NodeId, Instant>,
+    crashes: Crashes,
+    /// The latest that `crashes` has heard of.
+    last_death: Instant,
 }
 
 impl<'a> Retries<'a> {
@@ -85,6 +93,8 @@ impl<'a> Retries<'a> {
             last_probes: now,
             last_milestone: Deadline::current().last_milestone(),
             last_used: BTreeMap::new(),
+            crashes: Crashes::default(),
+            last_death: now,
         }
     }
 
@@ -126,6 +136,7 @@ impl<'a> Retries<'a> {
         if let Some(at) = latest.filter(|_| latest != self.last_milestone) {
             self.last_milestone = latest;
             self.failover.pass_milestone();
+            self.crashes = Crashes::default();
             self.statement.restart_at(at);
             self.attempt.restart_at(at.max(self.attempt.started));
         }
@@ -204,6 +215,10 @@ impl<'a> Retries<'a> {
     pub async fn failed(&mut self, error: Error, culprit: NodeId, neighbours: Vec<NodeId>) -> Result<()> {
         self.look_for_milestone();
         let (deadline, accused) = (Deadline::current(), [&neighbours[..], &[culprit]].concat());
+        let finding = self.look_for_crashes(&error);
+        if let Finding::Guilty(deaths) = finding {
+            return Err(ends_nodes(deaths, &error));
+        }
         let failure = Failure {
             error,
             ran_for: self.attempt.outside_queue(),
@@ -220,11 +235,34 @@ impl<'a> Retries<'a> {
         if retry.is_news {
             self.catalog.suspect(accused);
         }
-        if !retry.pause.is_zero() {
+        if let Finding::Control(time) = finding {
+            Box::pin(self.hold_back(time)).await;
+        } else if !retry.pause.is_zero() {
             self.tracker.waiting(Wait::Replicas, sleep(retry.pause)).await;
         }
         deadline.set_left(retry.time_left);
         Ok(())
+    }
+
+    /// Nodes that die together may each fail an attempt. So a death counts only if a node has come back since the last.
+    fn look_for_crashes(&mut self, error: &Error) -> Finding {
+        self.crashes.note_run(self.attempt.outside_queue());
+        let is_back = |&node: &NodeId| self.catalog.has_restarted(node, self.last_death.elapsed());
+        if !self.failover.may_be_a_death(error) || !(self.crashes.is_clean() || self.last_used.keys().any(is_back)) {
+            return Finding::GoOn;
+        }
+        self.last_death = Instant::now();
+        self.crashes.after_death()
+    }
+
+    /// Runs nothing for about this time, or until a node dies all the same.
+    async fn hold_back(&mut self, time: Duration) {
+        // Bystanders lose their attempts together with the guilty statement, and must not always go on together with it.
+        let time = time.mul_f64(rand::random_range(1.0..1.5));
+        tracing::warn!(query = %self.query, ?time, "nodes keep dying under a statement, so it is held back");
+        let died = self.tracker.waiting(Wait::Replicas, dies_within(&self.catalog, time)).await;
+        self.crashes.after_control(time, died);
+        self.take_back_absent_nodes().await;
     }
 
     /// A statement never gives up on a node that has come back. Says whether that has ended the outage.
@@ -232,11 +270,15 @@ impl<'a> Retries<'a> {
         if !self.failover.hopes_for_a_return() {
             return false;
         }
+        self.take_back_absent_nodes().await;
+        !self.failover.hopes_for_a_return()
+    }
+
+    async fn take_back_absent_nodes(&mut self) {
         let mut probes = FuturesUnordered::from_iter(self.failover.absent().into_iter().map(|node| self.probe(node)));
         while let Some((node, probe)) = probes.next().await {
             self.failover.probed(node, probe);
         }
-        !self.failover.hopes_for_a_return()
     }
 
     /// Since the statement last advanced.
@@ -278,6 +320,37 @@ impl Stopwatch {
     fn outside_queue(&self) -> Duration {
         self.started.elapsed().saturating_sub(self.tracker.queued().saturating_sub(self.queued_before))
     }
+}
+
+/// Whether a node that answers at some point of this time later fails to, or answers as another process.
+async fn dies_within(catalog: &Catalog, time: Duration) -> bool {
+    // What was left of the last attempt may still end a node.
+    sleep(RETRY_PAUSE).await;
+    let (end, mut processes) = (Instant::now() + time, BTreeMap::new());
+    loop {
+        let (latest, left) = (catalog.latest(), end.saturating_duration_since(Instant::now()));
+        let nodes = latest.members().iter().map(|it| it.id).filter(|&node| node != catalog.me());
+        let mut answers =
+            FuturesUnordered::from_iter(nodes.map(|node| catalog.process_of(node).map(move |it| (node, it))));
+        while let Some((node, process)) = answers.next().await {
+            if processes.insert(node, process).flatten().is_some_and(|earlier| Some(earlier) != process) {
+                return true;
+            }
+        }
+        if left.is_zero() {
+            return false;
+        }
+        sleep(left.min(PROBE_EVERY)).await;
+    }
+}
+
+fn ends_nodes(deaths: u32, last: &Error) -> Error {
+    Error::new(SqlState::INSUFFICIENT_RESOURCES, "the statement was ended, because the nodes that run it keep dying")
+        .with_detail(format!(
+            "That happened {deaths} times, and never while it was held back. At last, {}.",
+            last.message
+        ))
+        .with_hint("Look at the logs of those nodes, and check that their machines have the memory that --memory says.")
 }
 
 /// Whether the node has been given up, replaced or removed, which an older snapshot does not show.

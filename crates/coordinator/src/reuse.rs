@@ -159,8 +159,6 @@ pub(crate) struct Offered {
     pub saved_share: f64,
     /// The copies that would have helped the plan that ran.
     wanted: Vec<Demand>,
-    /// Of the later snapshot that the query has moved to.
-    pin: Option<Pin>,
 }
 
 impl Run {
@@ -195,7 +193,7 @@ impl Run {
 
     /// For a query that has waited in the queue. If its tables are exactly as they were at its snapshot, it may as well read
     /// the latest version, with the derived tables that were built or refreshed meanwhile. Otherwise the backlog of an
-    /// overload would have to be worked off at the old cost. The transaction's pin keeps the later version too.
+    /// overload would have to be worked off at the old cost.
     pub(crate) fn catch_up_with_derived(&mut self, query: &Query) {
         let (old, latest) = (&self.view.snapshot, self.scope.node.catalog.latest());
         let only_reads = self.view.intent.is_none() && self.view.uncommitted.is_empty();
@@ -210,7 +208,7 @@ impl Run {
         let is_same =
             |&id: &TableId| latest.size(id).written <= old.version() && latest.table_by_id(id) == old.table_by_id(id);
         if latest.derived_tables().into_iter().any(is_news) && read.iter().all(is_same) {
-            self.derived.pin = Some(self.scope.node.catalog.hold(latest.clone()));
+            self.later_pin = Some(self.scope.node.catalog.hold(latest.clone()));
             self.view.snapshot = latest;
             self.offer_derived(&read);
         }

@@ -42,6 +42,8 @@ pub struct Run {
     /// The latest attempt has overflowed, perhaps on a row that is no part of the answer.
     pub(crate) doubts_overflow: bool,
     pub(crate) derived: crate::reuse::Offered,
+    /// Of the snapshot in `view`, if the query has moved to a later one than its transaction's.
+    pub(crate) later_pin: Option<catalog::Pin>,
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
@@ -77,6 +79,7 @@ impl Run {
             has_tried_a_group: false,
             doubts_overflow: false,
             derived: Default::default(),
+            later_pin: None,
             stragglers_avoided: 0,
             narrow: Default::default(),
             keeper: Default::default(),

@@ -9,7 +9,7 @@ use std::{
 use catalog::Class;
 use executor::{Attempt, Ended, Finished, Judge, Terms};
 use model::{
-    Assignment, AttemptId, Batches, Distribution, Error, NodeId, Result, Table, TableId,
+    Assignment, AttemptId, Distribution, Error, NodeId, Result, Table, TableId,
     alarm::{Alarm, Reading},
     logical::Query,
     plan::{Measurement, Operator, Plan, Profile, Stage},
@@ -18,7 +18,7 @@ use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
 use tokio::time::Instant;
 
-use crate::{Run, Scope, part, tables_read};
+use crate::{Run, Scope, part, replay::Replay, tables_read};
 
 /// A statement starts again for so many slow nodes at most. If there are more, it is not their fault.
 pub(crate) const MAX_STRAGGLERS: usize = 2;
@@ -88,7 +88,7 @@ impl Run {
     pub(crate) async fn run_stages(
         &mut self,
         planned: Planned,
-        input: Option<Batches>,
+        input: Option<&Replay>,
         avoided: &[NodeId],
     ) -> Result<Finished> {
         let Planned { mut planner, first_stage: mut next, group, tables, target, .. } = planned;
@@ -102,7 +102,7 @@ impl Run {
         let mut attempt = self.start_attempt(class, avoided, group.as_deref().copied(), target.as_deref(), &tables)?;
         self.tables = tables;
         attempt.leaves_stragglers = input.is_none() && self.stragglers_avoided < MAX_STRAGGLERS;
-        attempt.set_input(input);
+        attempt.set_input(input.map(Replay::read));
         if let Some(kept) = kept {
             drop((planner, next));
             return self.run_kept(kept, attempt).await;
@@ -112,7 +112,10 @@ impl Run {
             if let Some(part) = self.part {
                 part::restrict(&mut stage, part, self.view.snapshot.shard_map());
             }
-            if let Some(steps) = self.cut_if_long(&planner, &stage)? {
+            // Kept work is only for a later attempt, and takes room.
+            if input.is_none_or(Replay::is_whole)
+                && let Some(steps) = self.cut_if_long(&planner, &stage)?
+            {
                 let kept = self.kept_from(planner, &stage, steps)?;
                 return self.run_kept(kept, attempt).await;
             }

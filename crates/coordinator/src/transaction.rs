@@ -4,7 +4,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
-use catalog::{Change, Inlined, Intent, Pin, Snapshot, Ticket};
+use catalog::{Change, Inlined, Intent, Pin, Snapshot, Ticket, UserChange};
 use memory::{Account, Reservation};
 use model::{
     ClusterVersion,
@@ -91,7 +91,7 @@ pub struct Mark {
     read_only: Option<bool>,
     changes: usize,
     partition_uses: usize,
-    /// The last of them, if `annotate` may replace it.
+    /// The last of them, if `annotate` or `change` may replace it.
     last: Option<Change>,
     temporary: TemporarySchema,
     writes: Vec<(Arc<Table>, Written)>,
@@ -270,6 +270,11 @@ impl Transaction {
         self.claims.first_table().filter(|_| is_large).or(truncated.map(|(table, _)| table.id))
     }
 
+    /// The first table that it writes, unless that is a `contested_table`.
+    pub fn table_of_small_write(&self) -> Option<TableId> {
+        self.writes.first().filter(|_| self.contested_table().is_none()).map(|(table, _)| table.id)
+    }
+
     /// For each partitioned table that it has changed, by origin.
     fn reliances(&self) -> BTreeMap<TableId, keys::Reliance> {
         let reliance = |origin, has_written_after_reading| {
@@ -288,7 +293,16 @@ impl Transaction {
         all
     }
 
-    pub fn change(&mut self, change: Change) {
+    pub fn change(&mut self, mut change: Change) {
+        // Each holds the whole role twice, and a GRANT makes one for each membership.
+        if let Change::User(UserChange::Redefine { old, .. }) = &mut change
+            && let Some(Change::User(UserChange::Redefine { old: first, new, verifier: None })) = self.changes.last()
+            && new == old
+        {
+            *old = first.clone();
+            self.changes.pop();
+            self.held.truncate(self.changes.len());
+        }
         match &change {
             Change::DropTable(id) | Change::Truncate(id) | Change::ReplaceTable { old: id, .. } => {
                 self.writes.retain(|(table, _)| table.id != *id)
@@ -387,7 +401,9 @@ impl Transaction {
             kept: written.kept.clone(),
         };
         let writes = self.writes.iter().map(|(table, written)| (table.clone(), bare(written))).collect();
-        let last = self.changes.last().filter(|it| matches!(it, Change::AlterTable(_) | Change::CreateView { .. }));
+        let last = self.changes.last().filter(|it| {
+            matches!(it, Change::AlterTable(_) | Change::CreateView { .. } | Change::User(UserChange::Redefine { .. }))
+        });
         Mark {
             read_only: self.read_only,
             changes: self.changes.len(),

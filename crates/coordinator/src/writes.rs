@@ -83,8 +83,29 @@ async fn change_rows(
     Ok((rows, last_step.filter(|_| !places.is_empty()).map(|answer| Returned(answer, places))))
 }
 
-/// For `Statement::Chain`. Each part starts from the view that the statement began with.
+/// For `Statement::Chain`. The rows that its parts return wait in spill space. If that is taken back for another user, no
+/// attempt of the part that reads them can succeed, so all parts start again.
 pub async fn execute_chain(
+    run: &mut Run,
+    transaction: &mut Transaction,
+    parts: Vec<(Statement, Option<usize>)>,
+) -> Result<Outcome> {
+    let (view, mark) = (run.view.clone(), transaction.mark());
+    loop {
+        match execute_parts(run, transaction, parts.clone()).await {
+            Err(error) if error.state == SqlState::DISK_FULL && run.ticket.ask_to_run_alone(&error, 0) => {
+                tracing::warn!(query = %run.id, %error, "a statement waits for more room, and starts again");
+                transaction.go_back(mark.clone());
+                run.view = view.clone();
+                run.wait_for_ticket(f64::INFINITY, false).await?;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Each part starts from the view that the statement began with.
+async fn execute_parts(
     run: &mut Run,
     transaction: &mut Transaction,
     parts: Vec<(Statement, Option<usize>)>,

@@ -19,6 +19,7 @@ pub struct Engine {
     pub(crate) system: Arc<System>,
     client_quotas: ClientQuotas,
     pub(crate) turns: Turns,
+    pub(crate) lines: crate::lines::Lines,
     authenticator: Authenticator,
     limiter: Arc<RequestLimiter>,
 }
@@ -37,6 +38,7 @@ impl Engine {
             system: system.into(),
             client_quotas: ClientQuotas::new(governor, limiter.clone(), answers),
             turns: Turns::new(coordinator.workers),
+            lines: Default::default(),
             limiter,
             coordinator: Arc::new(coordinator),
         })

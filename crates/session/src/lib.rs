@@ -9,6 +9,7 @@
 mod arrival;
 mod cursors;
 mod engine;
+mod lines;
 mod open;
 mod panics;
 mod savepoints;

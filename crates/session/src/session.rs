@@ -56,6 +56,8 @@ pub struct Session {
     has_committed_early: bool,
     /// As `Transaction::contested_table`, for the latest commit, with whether that truncated a partition.
     contested_table: Option<(model::TableId, bool)>,
+    /// As `Transaction::table_of_small_write`, for the latest commit.
+    table_of_small_write: Option<model::TableId>,
     is_in_script: bool,
     last_values: expression::LastValues,
     /// What `pg_backend_pid()` gives: the number by which a PostgreSQL client cancels.
@@ -113,6 +115,7 @@ impl Session {
             fits_decimals: false,
             has_committed_early: false,
             contested_table: None,
+            table_of_small_write: None,
             is_in_script: false,
             last_values: Default::default(),
             backend_pid: 0,
@@ -409,6 +412,7 @@ impl Session {
                 let temporary = transaction.work.temporary.clone();
                 self.contested_table =
                     transaction.work.contested_table().zip(Some(transaction.work.truncates_partition()));
+                self.table_of_small_write = transaction.work.table_of_small_write();
                 let committed = Box::pin(transaction.commit(&self.engine, &self.login, scope)).await;
                 if committed.is_ok() {
                     self.temporary = temporary;

@@ -1,6 +1,10 @@
 //! How often a statement runs, and on which nodes. On the real clock, a busy machine would add attempts and verdicts of its own.
 
-use std::{path::Path, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
 use model::Value;
 
@@ -88,5 +92,83 @@ fn a_node_that_hardly_runs_between_its_stops_is_left_out_and_not_taken_for_down(
     Runner::new(0..4).expect_no_failure(|seed, root| {
         let troubles = troubles_of_a_node_that_runs_between_stops_for(seed, root, Duration::ZERO);
         assert!(troubles == [QUARANTINED] || troubles == ["n7|unwell|it is starved of CPU"], "{troubles:?}");
+    });
+}
+
+#[test]
+fn upserts_of_one_hot_key_need_few_tries_however_many_they_are() {
+    const CLIENTS: usize = 150;
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_inlining(seed, root, 3, INLINE_BYTES);
+        cluster.execute(1, "CREATE TABLE hits (page int PRIMARY KEY, n bigint)").unwrap();
+        let all_tries = Arc::new(Mutex::new(Vec::new()));
+        for client in 0..CLIENTS {
+            let all_tries = all_tries.clone();
+            cluster.spawn_on(1 + client % 3, async move |engine| {
+                let mut session = engine.session("simulation", "simulation");
+                let upsert = "INSERT INTO hits VALUES (1, 1) ON CONFLICT (page) DO UPDATE SET n = hits.n + 1";
+                let (upsert, mut retries, mut tries) = (sql::parse(upsert).unwrap(), session.retries().unwrap(), 1);
+                while let Err(error) = session.execute(&upsert[0], &[]).await.map(drop) {
+                    session.before_retry(&mut retries, error).await.unwrap();
+                    tries += 1;
+                }
+                all_tries.lock().unwrap().push(tries);
+            });
+        }
+        assert!(cluster.run_until(timeouts::STALL_LIMIT, |_| all_tries.lock().unwrap().len() == CLIENTS));
+        let tries = all_tries.lock().unwrap().iter().sum::<usize>();
+        assert!(tries <= 5 * CLIENTS, "{tries} tries");
+        assert_eq!(texts(&mut cluster, 1, "SELECT n::text FROM hits"), [CLIENTS.to_string()]);
+    });
+}
+
+/// Only on so many nodes can a query be heavy and still run within a replica group.
+#[test]
+fn queries_that_leave_their_replica_groups_wait_for_tickets_of_all_nodes() {
+    const QUERY: &str = "SELECT max(n) FROM t";
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_with(seed, root, 48, 0, 12);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 3000) n; ANALYZE").unwrap();
+        let sized = |scale| format!("SET shardline.reuse = off; SET shardline.size_scale = {scale}");
+        let scales = Vec::from_iter((1..=1000).map(|step| step * 100));
+        let in_a_group = scales.partition_point(|&scale| {
+            texts(&mut cluster, 1, &format!("{}; EXPLAIN {QUERY}", sized(scale))).concat().contains("replica_groups")
+        });
+        let text = format!("{}; {QUERY}", sized(scales[in_a_group - 1]));
+        let running = |cluster: &mut Cluster, attempts: usize| {
+            let of_node_1 = format!("query = '{QUERY}' AND state = 'running' AND attempts = {attempts}");
+            texts(cluster, 1, &format!("SELECT state FROM shardline.queries WHERE {of_node_1}")).len()
+        };
+        // Queries wait for these disks, for less time than it takes to blame them.
+        let readers = Vec::from_iter(13..=48);
+        readers.iter().for_each(|&machine| cluster.set_disk_hung(machine, true));
+        let replies = [(); 24].map(|()| cluster.submit(1, &text));
+        cluster.run_for(Duration::from_millis(500));
+        let in_groups = running(&mut cluster, 1);
+        [12, 24, 36, 48].into_iter().for_each(|machine| cluster.kill(machine));
+        cluster.run_for(Duration::from_millis(500));
+        let on_all_nodes = running(&mut cluster, 2);
+        assert!(in_groups >= 6 && 3 * on_all_nodes <= in_groups, "{in_groups} ran in groups, and then {on_all_nodes}");
+        readers.iter().filter(|&machine| machine % 12 != 0).for_each(|&machine| cluster.set_disk_hung(machine, false));
+        replies.iter().for_each(|reply| assert_eq!(cluster.await_reply(reply).unwrap(), [[Value::Int(3000)]]));
+    });
+}
+
+#[test]
+fn a_node_that_is_back_from_a_loss_of_power_takes_part_in_the_next_statement() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 8);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n AS id, n * 7 % 4000 + 1 AS k FROM generate_series(1, 4000) n").unwrap();
+        let join = "SELECT count(*) FROM t a JOIN t b ON a.k = b.id";
+        let last = format!("SELECT nodes || '|' || attempts FROM shardline.queries WHERE query = '{join}' ORDER BY started_at DESC LIMIT 1");
+        for victim in [8, 4, 5, 3, 7] {
+            cluster.execute(6, join).unwrap();
+            cluster.cut_power(victim);
+            cluster.start(victim);
+            cluster.await_all_up();
+            cluster.run_for(Duration::from_secs(15));
+            cluster.execute(6, join).unwrap();
+            assert_eq!(texts(&mut cluster, 6, &last), ["8|1"]);
+        }
     });
 }

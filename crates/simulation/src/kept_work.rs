@@ -197,3 +197,38 @@ fn a_statement_ends_although_nodes_restart_in_turn_far_more_often_than_it_takes(
         assert!(ran.attempts > 1);
     });
 }
+
+#[test]
+fn keeping_adds_few_bytes_to_a_query_that_moves_no_rows() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 4);
+        let table =
+            "CREATE TABLE t AS SELECT n, n * 7919 % 100003 AS v FROM generate_series(1::bigint, 100000) n; ANALYZE";
+        cluster.execute(1, table).unwrap();
+        let query = "SELECT max(v / s::float8 * n) FROM (SELECT v, n, sum(v) OVER () AS s FROM t) x";
+        let [without, with] = ["off", "on"].map(|keeping| {
+            let settings = format!("SET shardline.keep_work = {keeping}; SET shardline.size_scale = 1000");
+            cluster.execute(1, &format!("{settings}; SET shardline.reuse = off; {query}")).unwrap();
+            let moved =
+                format!("SELECT bytes_moved FROM shardline.queries WHERE query = '{query}' ORDER BY started_at DESC");
+            let Value::Int(bytes) = cluster.execute(1, &moved).unwrap()[0][0] else { panic!() };
+            bytes
+        });
+        crate::known_bug::shows("kept work adds at most a third to the bytes moved", with <= without * 3 / 2 + 100_000);
+    });
+}
+
+/// Slow disks stand for costly expressions, which take no time here.
+#[test]
+fn a_statement_that_is_long_on_few_rows_keeps_its_work() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 4);
+        cluster.execute(1, TABLES).unwrap();
+        cluster.longest_disk_wait = Duration::from_millis(600);
+        let (started, statement) = (cluster.now(), format!("CREATE TABLE result AS {JOINED}"));
+        cluster.execute(1, &statement).unwrap();
+        assert!(cluster.now() - started > Duration::from_secs(3), "it took {:?}", cluster.now() - started);
+        let kept = cluster.execute(1, "SELECT id FROM shardline.queries WHERE waves > 0").unwrap();
+        crate::known_bug::shows("a statement of over two seconds keeps its work", !kept.is_empty());
+    });
+}

@@ -21,6 +21,7 @@ mod chaos;
 mod clones;
 mod cluster;
 mod convoys;
+mod crashes;
 mod deadlines;
 mod disk;
 mod drains;

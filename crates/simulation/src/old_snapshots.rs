@@ -5,7 +5,12 @@ use std::{sync::Arc, time::Duration};
 use model::{SqlState, Value};
 use timeouts::LEASE;
 
-use crate::{cluster::Cluster, known_bug, runner::Runner};
+use crate::{
+    cluster::{Cluster, PAUSE},
+    known_bug,
+    runner::Runner,
+    scenarios::holders_of_a_shard,
+};
 
 /// Ample for a split, a move, or the deletion of files that nobody needs.
 const SETTLED: Duration = LEASE.saturating_mul(4);
@@ -48,6 +53,84 @@ fn an_open_transaction_reads_replicas_that_were_made_after_a_split() {
         let error = outcome.get().unwrap().clone().err();
         assert!(error.iter().all(|it| it.state == SqlState::NODE_UNAVAILABLE), "{error:?}");
         known_bug::shows("an open transaction reads replicas that were made after a split", error.is_none());
+    });
+}
+
+#[test]
+fn a_replica_that_is_ready_has_the_files_of_an_open_transaction() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_without_history(seed, root, 6);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").unwrap();
+        let (holders, sum) = (holders_of_a_shard(&mut cluster), "SELECT sum(n) FROM t");
+        let client = *cluster.machines_but(&holders).last().unwrap();
+        cluster.holds_commits.send_replace(true);
+        let reply = cluster.submit(client, &format!("BEGIN; {sum}; {PAUSE}; {sum}"));
+        cluster.run_for(Duration::from_secs(1));
+        cluster.execute(client, "TRUNCATE t; INSERT INTO t SELECT generate_series(1, 2000)").unwrap();
+        for holder in holders {
+            cluster.kill(holder);
+            cluster.wipe(holder);
+            cluster.start(holder);
+            cluster.await_all_up();
+            let unready = "SELECT shard FROM shardline.shards WHERE state <> 'ready'";
+            while !cluster.execute(client, unready).unwrap().is_empty() {
+                cluster.run_for(Duration::from_millis(200));
+            }
+        }
+        cluster.holds_commits.send_replace(false);
+        assert_eq!(cluster.await_reply(&reply).unwrap().pop().unwrap(), [Value::Int(500_500)]);
+    });
+}
+
+fn as_root(cluster: &mut Cluster, text: &str) -> model::Result<Vec<Vec<Value>>> {
+    let reply = cluster.submit_as(1, Some(["root", "secret"]), text);
+    cluster.await_reply(&reply)
+}
+
+/// The query has moved to a later snapshot than its transaction's, whose files are replaced while it runs.
+#[test]
+fn a_query_that_has_caught_up_in_the_queue_keeps_its_files() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_without_history(seed, root, 4);
+        cluster.execute(1, "BEGIN; CREATE USER root PASSWORD 'secret' RIGHTS admin; COMMIT").unwrap();
+        let setup = "CREATE USER ann PASSWORD 'secret' RIGHTS read;
+            CREATE RESOURCE GROUP one WITH (CONCURRENCY = 1);
+            ALTER ROLE ann RESOURCE GROUP one; CREATE TABLE t AS SELECT n, 0 AS g FROM generate_series(1, 3000) n;
+            CREATE TABLE other AS SELECT n FROM generate_series(1, 100) n";
+        as_root(&mut cluster, setup).unwrap();
+        cluster.network().late = Some((4, Duration::from_millis(200)));
+        let start = |cluster: &mut Cluster, table: &str, rounds: usize| {
+            let text = format!(
+                "SET shardline.without = 'all'; SET shardline.size_scale = 100000; SET shardline.keep_work = off;
+                WITH RECURSIVE r(k) AS (SELECT 1 UNION SELECT k + 1 FROM r JOIN {table} ON n + k > 0 WHERE k < {rounds})
+                SELECT count(*) FROM r, (SELECT 1 FROM {table} WHERE n = 2) one WHERE EXISTS (SELECT FROM {table} WHERE n = k)"
+            );
+            cluster.submit_as(4, Some(["ann", "secret"]), &text)
+        };
+        let blocker = start(&mut cluster, "other", 100_000);
+        cluster.run_for(Duration::from_secs(10));
+        as_root(&mut cluster, "UPDATE t SET g = 1 WHERE n % 3 = 0").unwrap();
+        let reply = start(&mut cluster, "t", 300);
+        let deleted = |cluster: &mut Cluster| {
+            as_root(cluster, "SELECT deleted_rows > 0 FROM shardline.tables WHERE name = 't'").unwrap()
+                == [[Value::Boolean(true)]]
+        };
+        let of_ann = "FROM shardline.queries WHERE username = 'ann' AND state";
+        while as_root(&mut cluster, &format!("SELECT id {of_ann} = 'queued'")).unwrap().is_empty() {}
+        assert!(deleted(&mut cluster), "it was compacted too early");
+        cluster.run_for(LEASE);
+        assert!(!deleted(&mut cluster), "it was not compacted");
+        as_root(&mut cluster, "CREATE DERIVED TABLE by_g AS SELECT g, count(*) FROM t GROUP BY 1").unwrap();
+        let running = as_root(&mut cluster, &format!("SELECT id {of_ann} = 'running'")).unwrap();
+        let [Value::Int(id)] = running[0][..] else { panic!("{running:?}") };
+        as_root(&mut cluster, &format!("CANCEL QUERY {id}")).unwrap();
+        cluster.await_reply(&blocker).unwrap_err();
+        cluster.run_for(Duration::from_secs(5));
+        as_root(&mut cluster, "DROP DERIVED TABLE by_g; TRUNCATE t").unwrap();
+        cluster.run_for(2 * LEASE);
+        assert!(reply.get().is_none(), "it has ended already: {:?}", reply.get());
+        assert!(cluster.run_until(20 * LEASE, |_| reply.get().is_some()));
+        assert_eq!(cluster.await_reply(&reply).unwrap(), [[Value::Int(300)]]);
     });
 }
 

@@ -112,6 +112,37 @@ fn a_long_query_outlives_dozens_of_single_deaths() {
     });
 }
 
+/// It is held back after the third death of each burst, and the calm that follows must not be held against it.
+#[test]
+fn a_long_query_outlives_bursts_of_deaths_with_calm_between_them() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        for (turn, holder) in query.holders.repeat(5).into_iter().enumerate() {
+            query.cluster.run_for(Duration::from_secs(if turn % 3 == 0 { [14, 18][seed as usize % 2] } else { 1 }));
+            assert!(query.reply.get().is_none(), "it ended too soon: {:?}", query.reply.get());
+            query.cluster.kill(holder);
+            query.cluster.start(holder);
+            assert!(query.cluster.run_until(PATIENCE, |cluster| cluster.is_up(holder)));
+        }
+        query.succeeds();
+    });
+}
+
+#[test]
+fn a_long_query_outlives_the_replacement_of_each_replica_in_turn() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut query = LongQuery::start(seed, root);
+        for holder in query.holders.clone() {
+            query.works_for_a_while();
+            query.cluster.kill(holder);
+            query.cluster.wipe(holder);
+            query.cluster.start(holder);
+            assert!(query.cluster.run_until(PATIENCE, |cluster| cluster.is_up(holder)));
+        }
+        query.succeeds();
+    });
+}
+
 #[test]
 fn a_long_query_leaves_a_stopping_node_within_seconds() {
     Runner::new(0..3).expect_no_failure(|seed, root| {

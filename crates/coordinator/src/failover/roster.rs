@@ -16,8 +16,8 @@ const EXHAUSTED_NODES_SPARED: usize = 2;
 /// cost it this many attempts is used again only where it is needed.
 const DOUBTED_AFTER: usize = 2;
 
-/// A statement may be what makes a node crash. So one that has lost this many attempts to the same node, without a
-/// milestone between them, no longer takes it back.
+/// A statement that has lost this many attempts to the same node, without a milestone between them, no longer takes it
+/// back. That is the last resort where `crashes` finds no verdict, as when two statements both end nodes.
 pub const GIVEN_UP_AFTER: usize = 32;
 
 /// What speaks against a node, from the least to the most.

@@ -12,6 +12,7 @@ use sql::Parsed;
 use tokio::time::{Instant, sleep};
 
 use super::{Block, Session};
+use crate::lines::Head;
 
 /// It gives up with 40001 if it loses every race for this long.
 const PATIENCE: Duration = Duration::from_secs(60);
@@ -29,7 +30,6 @@ const MOST_TRIES_PER_PAUSE: u32 = 32;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
 /// The tries of one transaction.
-#[derive(Clone, Copy)]
 pub struct Retries {
     began: Instant,
     arrived: Instant,
@@ -38,6 +38,8 @@ pub struct Retries {
     /// Since when it has tried without asking for a turn. None during a try that has asked.
     without_turn: Option<Instant>,
     span: u32,
+    /// It waits in its table's line only once, and then stays at the head until it has won or is overtaken.
+    head: Option<Head>,
 }
 
 impl Session {
@@ -85,10 +87,11 @@ impl Session {
             tried: now,
             without_turn: Some(now),
             span: 1,
+            head: None,
         })
     }
 
-    /// Pauses after a try that has lost a race. It gives any other error back.
+    /// Pauses after a try that has lost a race, and a small write waits in line from its second loss on. It gives any other error back.
     pub async fn before_retry(&mut self, retries: &mut Retries, error: Error) -> Result<()> {
         let Retries { began, arrived, tried, span, .. } = *retries;
         if error.state != SqlState::SERIALIZATION_FAILURE || began.elapsed() >= PATIENCE {
@@ -99,7 +102,16 @@ impl Session {
         let share = remix(began.elapsed().as_nanos() as u64, self.backend_pid as u64) as f64 / u64::MAX as f64;
         let took = tried.elapsed();
         let pause = (took * (span - 1)).min(LONGEST_PAUSE).mul_f64(share);
-        let paused = self.scope().guard(sleep(pause).map(Ok)).await;
+        let (table, lines) = (self.table_of_small_write.take().filter(|_| span > 1), &self.engine.lines);
+        let wait = async {
+            match (table, &retries.head) {
+                (Some(table), None) => retries.head = Some(lines.wait(table).await),
+                (Some(_), Some(head)) if !head.is_overtaken() => {}
+                _ => sleep(pause).await,
+            }
+            Ok(())
+        };
+        let paused = self.scope().guard(wait.boxed()).await;
         (retries.tried, retries.span) = (Instant::now(), MOST_TRIES_PER_PAUSE.min(2 * span));
         paused.inspect_err(|_| self.arrived = None)?;
         let is_due = retries.without_turn.get_or_insert_with(Instant::now).elapsed() >= PATIENCE_WITHOUT_TURN;

@@ -1,0 +1,48 @@
+//! A statement that ends the nodes that run it.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use model::{SqlState, Value};
+
+use crate::{
+    cluster::{Cluster, PATIENCE},
+    runner::Runner,
+};
+
+/// Each round reads every shard.
+const ROUNDS: &str = "SET shardline.without = 'all'; SET shardline.keep_work = off; WITH RECURSIVE r(n) AS \
+    (SELECT 1 UNION SELECT n + 1 FROM r JOIN t ON t.k + n > 0 WHERE n < 200) SELECT count(*) FROM r";
+
+fn is_busy(cluster: &mut Cluster, machine: usize) -> bool {
+    let answer = Arc::new(OnceLock::new());
+    let given = answer.clone();
+    cluster.spawn_on(machine, async move |node| given.set(node.is_busy()).unwrap());
+    cluster.run_for(Duration::from_millis(1));
+    answer.get() == Some(&true)
+}
+
+#[test]
+fn a_statement_under_which_nodes_keep_dying_is_ended_after_a_few_deaths() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 6);
+        cluster.execute(1, "CREATE TABLE t AS SELECT k FROM generate_series(1, 100) k").unwrap();
+        cluster.network().late = Some((1, Duration::from_millis(50)));
+        let (reply, mut deaths) = (cluster.submit(1, ROUNDS), 0);
+        while reply.get().is_none() {
+            cluster.run_for(Duration::from_millis([300, 2000][seed as usize % 2]));
+            if let Some(victim) = (2..=6).find(|&machine| is_busy(&mut cluster, machine)) {
+                deaths += 1;
+                assert!(deaths <= 8, "it goes on ending nodes");
+                cluster.kill(victim);
+                cluster.start(victim);
+                assert!(cluster.run_until(PATIENCE, |cluster| cluster.is_up(victim)));
+            }
+        }
+        let error = cluster.await_reply(&reply).unwrap_err();
+        assert!(error.state == SqlState::INSUFFICIENT_RESOURCES && error.message.contains("keep dying"), "{error:?}");
+        assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(100)]]);
+    });
+}
