@@ -49,12 +49,12 @@ async fn a_clone_that_stands_alone_takes_later_rows_only_if_nothing_ties_it_to_i
         GRANT SELECT ON hr.t TO readers; GRANT CREATE ON SCHEMA public TO PUBLIC";
     admin.run(setup).await;
     let ways = [
-        ("ann", None, "SELECT 1", true),
-        ("ann", None, "REVOKE readers FROM ann", false),
-        ("ann", None, "REVOKE USAGE ON SCHEMA hr FROM readers", false),
-        ("NONE", Some("CREATE BOOKMARK b"), "SELECT 1", false),
+        ("ann", None, "SELECT 1", None),
+        ("ann", None, "REVOKE readers FROM ann", Some("42501")),
+        ("ann", None, "REVOKE USAGE ON SCHEMA hr FROM readers", Some("42501")),
+        ("NONE", Some("CREATE BOOKMARK b"), "SELECT 1", Some("40001")),
     ];
-    for (at, (role, also, meanwhile, commits)) in ways.into_iter().enumerate() {
+    for (at, (role, also, meanwhile, refusal)) in ways.into_iter().enumerate() {
         admin.run("GRANT readers TO ann; GRANT USAGE ON SCHEMA hr TO readers").await;
         let (clone, mut client) = (format!("CREATE TABLE c{at} CLONE hr.t"), RawClient::connect(&cluster).await);
         client.ask(&[format!("QSET ROLE {role}\0").as_bytes()]).await;
@@ -68,7 +68,9 @@ async fn a_clone_that_stands_alone_takes_later_rows_only_if_nothing_ties_it_to_i
         admin.run(meanwhile).await;
         admin.run("INSERT INTO hr.t VALUES (2)").await;
         let replies = client.ask(&[b"S"]).await;
-        assert_eq!(!replies.contains("40001"), commits, "{also:?}, {meanwhile}: {replies}");
+        let state = replies.split(' ').find_map(|reply| reply.strip_prefix("E:"));
+        assert_eq!(state, refusal, "{also:?}, {meanwhile}: {replies}");
+        assert_eq!(admin.row(&format!("SELECT to_regclass('c{at}') IS NULL")).await == "t", refusal.is_some());
     }
     assert_eq!(admin.row("SELECT sum(k) FROM c0").await, "3");
 }
@@ -230,4 +232,44 @@ async fn an_attached_table_keeps_its_history_until_that_is_purged() {
         run_each(&admin, &format!("PURGE TABLE {purged}; {detach}")).await;
         assert_eq!([admin.row(listed).await, admin.state(&read).await], ["0", "55000"]);
     }
+}
+
+#[tokio::test]
+async fn a_sequence_that_two_dropped_tables_keep_comes_back_where_it_last_was() {
+    let (_cluster, client, _) = two_clients().await;
+    for (schema, second_drop) in [("kept", "DROP TABLE a"), ("purged", "DROP TABLE a PURGE")] {
+        client.run(&format!("CREATE SCHEMA {schema}; SET search_path = {schema}")).await;
+        run_each(&client, "CREATE TABLE a (id int); CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY a.id").await;
+        run_each(&client, "CREATE TABLE b (id int DEFAULT nextval('s')); DROP TABLE a, b; UNDROP TABLE a").await;
+        let last: i64 = client.row("SELECT max(nextval('s')) FROM generate_series(1, 5000)").await.parse().unwrap();
+        run_each(&client, &format!("{second_drop}; UNDROP TABLE b; INSERT INTO b DEFAULT VALUES")).await;
+        assert_eq!(client.row(&format!("SELECT id > {last} FROM b")).await, "t", "{second_drop}");
+    }
+}
+
+#[tokio::test]
+async fn what_a_table_drew_from_or_once_called_its_partitions_does_not_keep_it_away() {
+    let (_cluster, client, _) = two_clients().await;
+    let setup = "CREATE SCHEMA s; CREATE SEQUENCE s.q; CREATE TABLE s.t (id int DEFAULT nextval('s.q'));
+        INSERT INTO s.t DEFAULT VALUES; DROP SCHEMA s CASCADE; CREATE SCHEMA s; CREATE SEQUENCE s.q";
+    run_each(&client, &format!("{setup}; UNDROP TABLE s.t; INSERT INTO s.t DEFAULT VALUES")).await;
+    assert_eq!(client.row("SELECT count(DISTINCT id) FROM s.t").await, "2");
+    assert_eq!(client.row("SELECT nextval('s.q')").await, "1");
+
+    client.run("CREATE TABLE u (id int DEFAULT nextval('s.q')); INSERT INTO u VALUES (7)").await;
+    client.run("DROP TABLE u; DROP SCHEMA s CASCADE").await;
+    client.run("UNDROP TABLE u").await;
+    assert_eq!(client.row("TABLE u").await, "7");
+
+    for name in ["p", "n"] {
+        client.run(&format!("CREATE TABLE {name} (k text) PARTITION BY LIST (k)")).await;
+        client
+            .run(&format!("CREATE TABLE {name}1 PARTITION OF {name} DEFAULT; INSERT INTO {name} VALUES ('{name}')"))
+            .await;
+    }
+    let swap = "ALTER TABLE p RENAME TO old; ALTER TABLE p1 RENAME TO old1; ALTER TABLE n RENAME TO p;
+        ALTER TABLE n1 RENAME TO p1; DROP TABLE old";
+    client.run(swap).await;
+    client.run("UNDROP TABLE old").await;
+    assert_eq!([client.row("TABLE old1").await, client.row("TABLE p1").await], ["p", "n"]);
 }

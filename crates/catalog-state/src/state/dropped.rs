@@ -10,7 +10,7 @@ use std::{
 };
 
 use model::{
-    FullName, Table, TableId, Version, View,
+    Counter, FullName, Table, TableId, Version, View,
     acl::Acl,
     dependencies::Reference,
     history::{Ending, KeptPartition, PastNotes, PastState},
@@ -140,6 +140,7 @@ pub(super) fn record(rows: &Rows, commit: &mut Commit, last_table: TableId) -> i
             losses.entry(dropped.name.clone()).or_default().push(loss);
         }
     }
+    renew_kept_sequences(rows, draft, &commit.disowned)?;
     let (mut given_up, mut attached) = (Vec::new(), BTreeSet::new());
     for change in draft.changes() {
         match change {
@@ -180,6 +181,45 @@ pub(super) fn record(rows: &Rows, commit: &mut Commit, last_table: TableId) -> i
     }
     let mut earlier = states.iter().filter(|state| attached.contains(&state.origin));
     earlier.try_for_each(|state| note(rows, draft, state.id, |notes| notes.is_before_attach = true))
+}
+
+/// Several dropped tables may keep one sequence. Once one has brought it back, the others' copies are out of date, so each
+/// drop of it renews them all.
+fn renew_kept_sequences(rows: &Rows, draft: &mut Overlay, disowned: &[Disowned]) -> io::Result<()> {
+    let (unchanged, mut ended) = (Overlay::default(), BTreeMap::new());
+    let before = unchanged.over(rows, NEWEST);
+    for change in draft.changes() {
+        if let (ObjectKey::TableOrigin(origin), None) = change
+            && let Some(mut sequence) = ended_sequence(rows, draft, *origin)?
+        {
+            disowned.iter().for_each(|&it| disown(&mut sequence.0.properties.acl, it));
+            ended.insert(*origin, sequence);
+        }
+    }
+    if ended.is_empty() {
+        return Ok(());
+    }
+    before.past_states()?.iter().filter(|state| state.ended_by == Ending::Drop).try_for_each(|state| {
+        note(rows, draft, state.id, |notes| {
+            for kept in &mut notes.sequences {
+                if let Some(last) = ended.get(&kept.0.origin) {
+                    kept.clone_from(last);
+                }
+            }
+        })
+    })
+}
+
+/// None unless this is a named sequence that the draft drops.
+fn ended_sequence(rows: &Rows, draft: &Overlay, origin: TableId) -> io::Result<Option<(Table, Counter)>> {
+    let sequence = Overlay::default().over(rows, NEWEST).table_by_origin(origin)?;
+    if let Some(sequence) = sequence.filter(|it| it.properties.is_sequence)
+        && let Some(counter) = sequence.properties.counters().next()
+        && draft.over(rows, NEWEST).table_by_origin(origin)?.is_none()
+    {
+        return Ok(Some((Table::clone(&sequence), counters::count(rows, counter)?)));
+    }
+    Ok(None)
 }
 
 fn supersede(rows: &Rows, draft: &mut Overlay, state: TableId) -> io::Result<()> {
@@ -224,12 +264,7 @@ fn complete(
     }
     let drawn_from = kept.properties.drawn_from.values().map(|sequence| &sequence.origin);
     for &origin in BTreeSet::from_iter(drawn_from.chain(kept.properties.owned_sequences.keys())) {
-        if let Some(sequence) = before.table_by_origin(origin)?.filter(|it| it.properties.is_sequence)
-            && let Some(counter) = sequence.properties.counters().next()
-            && draft.over(rows, NEWEST).table_by_origin(origin)?.is_none()
-        {
-            notes.sequences.push((Table::clone(&sequence), counters::count(rows, counter)?));
-        }
+        notes.sequences.extend(ended_sequence(rows, draft, origin)?);
     }
     disowned.iter().for_each(|&it| notes.acls_mut().for_each(|acl| disown(acl, it)));
     if table != *kept {
@@ -269,7 +304,8 @@ fn kept_partition(view: &View, parent: &Table, dropped: Option<&Dropped>) -> Kep
     if let Some(dropped) = dropped {
         properties.acl.clone_from(&dropped.acl);
     }
-    KeptPartition { name: view.name.clone(), columns: names.filter(|_| has_own_order).cloned().collect(), properties }
+    let name = dropped.map_or(&view.name, |it| &it.name).clone();
+    KeptPartition { name, columns: names.filter(|_| has_own_order).cloned().collect(), properties }
 }
 
 fn disown(acl: &mut Option<Arc<Acl>>, (role, heir): Disowned) {

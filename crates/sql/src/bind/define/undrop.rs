@@ -11,7 +11,7 @@ use model::{
     role::{EVERYBODY, RoleId},
 };
 
-use super::{DefinitionBinder, partitions::view_like};
+use super::{DefinitionBinder, formulas::free_name, partitions::view_like};
 use crate::{Cloning, Statement, bind::resolve::Then, parse::Name};
 
 const TAG: &str = "UNDROP TABLE";
@@ -52,11 +52,15 @@ impl DefinitionBinder<'_, '_> {
     fn check_place(&self, name: &FullName) -> Result<()> {
         self.resolver().check_schema(&name.schema)?;
         self.resolver().need_to_create_in(&name.schema);
-        if self.resolver().find(name).is_some() || self.resolver().names_a_part(name) {
+        if self.is_occupied(name) {
             return Err(Error::new(SqlState::DUPLICATE_TABLE, format!("relation \"{name}\" already exists"))
                 .with_hint("Rename it first."));
         }
         Ok(())
+    }
+
+    fn is_occupied(&self, name: &FullName) -> bool {
+        self.resolver().find(name).is_some() || self.resolver().names_a_part(name)
     }
 
     fn has_role(&self, role: RoleId) -> bool {
@@ -103,12 +107,22 @@ impl DefinitionBinder<'_, '_> {
         let mut sequences = notes.sequences.clone();
         // Another table that drew from it may have brought it back.
         sequences.retain(|(sequence, _)| self.schema.table_by_origin(sequence.origin).is_none());
+        let is_owned = |sequence: &Table| kept.properties.owned_sequences.contains_key(&sequence.origin);
+        sequences.retain(|(sequence, _)| is_owned(sequence) || self.resolver().check_schema(&sequence.schema).is_ok());
         for (sequence, _) in &mut sequences {
             let owning = kept.properties.owned_sequences.get(&sequence.origin).copied();
             if owning.is_some() {
                 sequence.schema.clone_from(&table.schema);
                 let old = self.index_name(table, Some(sequence.name.clone()), &[], "");
                 sequence.name = old.or_else(|_| self.index_name(table, None, owning.as_slice(), "seq"))?;
+            } else {
+                let is_taken = |name: &str| {
+                    let name = FullName::new(&sequence.schema, name);
+                    self.is_occupied(&name) || self.released_sequences.contains(&name) || table.is_called(&name)
+                };
+                if is_taken(&sequence.name) {
+                    sequence.name = free_name(&sequence.name, "", "seq", is_taken);
+                }
             }
             self.check_place(&sequence.full_name())?;
             self.released_sequences.push(sequence.full_name());
