@@ -241,7 +241,7 @@ async fn a_sequence_that_two_dropped_tables_keep_comes_back_where_it_last_was() 
         client.run(&format!("CREATE SCHEMA {schema}; SET search_path = {schema}")).await;
         run_each(&client, "CREATE TABLE a (id int); CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY a.id").await;
         run_each(&client, "CREATE TABLE b (id int DEFAULT nextval('s')); DROP TABLE a, b; UNDROP TABLE a").await;
-        let last: i64 = client.row("SELECT max(nextval('s')) FROM generate_series(1, 5000)").await.parse().unwrap();
+        let last: i64 = client.row("SELECT setval('s', 5000)").await.parse().unwrap();
         run_each(&client, &format!("{second_drop}; UNDROP TABLE b; INSERT INTO b DEFAULT VALUES")).await;
         assert_eq!(client.row(&format!("SELECT id > {last} FROM b")).await, "t", "{second_drop}");
     }

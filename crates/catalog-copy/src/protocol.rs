@@ -82,6 +82,8 @@ pub enum Request {
     /// As `Propose`, but the leader answers with its `Clock` unless that is before the moment, which the client fills in
     /// for each call. It needs `ClusterVersion::V10`.
     ProposeBefore(Option<Moment>, Arc<Command>),
+    /// From the leader to a standby, which answers once its disk has the log through this index. It needs `ClusterVersion::V10`.
+    CopyThrough(u64),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -210,6 +212,7 @@ impl Request {
             | Self::Leaving(_)
             | Self::Vitals
             | Self::Gauges
+            | Self::CopyThrough(_)
             | Self::TimeLink(_)
             | Self::Compare(..) => Service::Heartbeat,
             Self::Propose(_)

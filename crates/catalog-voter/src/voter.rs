@@ -3,6 +3,7 @@ use std::{cmp::Ordering, collections::BTreeMap, sync::Arc, time::Duration};
 use catalog_copy::{
     HistoryMark, TicketLimits,
     expiry::SteadyClock,
+    node::CatalogNode,
     protocol::{Answer, Pinned, Request, Writes},
     rounds::Rounds,
 };
@@ -32,6 +33,7 @@ use crate::{
     network::Message,
     queue::Queue,
     raft::{LogId, Proposal, Types, Vote},
+    safeguard::{Safeguard, Stake},
     succession::Succession,
     transfers::{Transfers, index},
     vote_fence::{VoteFence, can_be_outnumbered},
@@ -78,6 +80,7 @@ pub struct Office {
     pub queue: Queue,
     pub judge: Judge,
     pub survey: Survey,
+    pub safeguard: Safeguard,
     /// The learners that are behind: how far the log of each has come, and since when.
     pub lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
 }
@@ -87,14 +90,14 @@ impl Voter {
         self.raft.is_leader()
     }
 
-    pub async fn answer(&self, from: NodeId, request: Request) -> Answer {
+    pub async fn answer(&self, node: &CatalogNode, from: NodeId, request: Request) -> Answer {
         let answer = match request {
             Request::After(seen, request) => match self.shares_history(seen, &request).await {
-                Some(true) => self.try_answer(from, *request).await,
+                Some(true) => self.try_answer(node, from, *request).await,
                 Some(false) => Some(Answer::OtherHistory),
                 None => None,
             },
-            request => self.try_answer(from, request).await,
+            request => self.try_answer(node, from, request).await,
         };
         match answer {
             Some(answer) => answer,
@@ -184,7 +187,7 @@ impl Voter {
             && !entries.chain(request.prev_log_id).chain(request.leader_commit).all(fit_one_log)
     }
 
-    async fn try_answer(&self, from: NodeId, request: Request) -> Option<Answer> {
+    async fn try_answer(&self, node: &CatalogNode, from: NodeId, request: Request) -> Option<Answer> {
         Some(match request {
             Request::Pull { position, through } => {
                 self.reach(through).await?;
@@ -245,8 +248,7 @@ impl Voter {
                 // A voter that is behind would call a table unchanged that is not.
                 self.confirmer.is_current().await.then_some(())?;
                 self.reach(version).await?;
-                let began = move |_: &_, rows: &_| catalog_state::state::history::began(rows, table);
-                Answer::done(&self.machine.read(began).await.ok()?)
+                Answer::of(self.began(table).await?)
             }
             Request::LatestIncarnation => {
                 self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
@@ -267,9 +269,9 @@ impl Voter {
                 let readable = self.machine.applied().borrow().readable.clone();
                 Answer::done(&(self.writes(), &*readable))
             }
-            Request::Propose(command) => self.take_proposal(command).await?,
+            Request::Propose(command) => self.take_proposal(node, command).await?,
             Request::ProposeBefore(Some(expiry), command) if self.steady_clock.is_before(expiry) => {
-                self.take_proposal(Arc::unwrap_or_clone(command)).await?
+                self.take_proposal(node, Arc::unwrap_or_clone(command)).await?
             }
             Request::ProposeBefore(..) => Answer::Clock(self.steady_clock.now()),
             Request::Renew { oldest_pin, intents } => {
@@ -295,6 +297,7 @@ impl Voter {
             | Request::Bulletin(_)
             | Request::Leaving(_)
             | Request::Vitals
+            | Request::CopyThrough(_)
             | Request::TimeLink(_)
             | Request::Ballast => {
                 return None;
@@ -302,9 +305,13 @@ impl Voter {
         })
     }
 
-    async fn take_proposal(&self, command: Command) -> Option<Answer> {
+    async fn take_proposal(&self, node: &CatalogNode, command: Command) -> Option<Answer> {
         let returning = if let Command::ReturnWith { node, .. } = command { Some(node) } else { None };
+        let stake = Stake::of(&command);
         let outcome = self.write(command).await.ok()?;
+        if let (Some(stake), Ok(outcome)) = (stake, &outcome) {
+            Box::pin(self.safeguard(node, stake, *outcome)).await;
+        }
         if let Some(node) = returning {
             self.office.lock().judge.hear(node, Evidence::Starting);
         }
