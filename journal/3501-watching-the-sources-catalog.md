@@ -27,13 +27,13 @@ The catalog is today's, and the stream may be far behind.
 
 - TRUNCATE and VACUUM FULL give a new file too, and `SET DEFAULT` a new `xmin`. But only ALTER TABLE gives the table of large values a new oid. A table without one keeps the doubt.
 - Any rewrite clears `atthasmissing`, and so touches a column that was added with a default. There the first rows are asked whether they have that `xmin`.
-- A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a transaction that has retyped a column explains the others.
+- A change of one column's type also gave the columns after it a new `xmin`. The source code had not suggested that, and an older test found it. So a retyped column explains those.
 
 A partition that was made as one had no rows. That shows in a column whose `xmin` and `cmin` are still those of `ctid`, since ATTACH rewrites all others.
 A random history with a crash disproved that: recovery sets every `cmin` that it replays to 0. So a `cmin` of 0 is believed only if that of `pg_inherits` has survived, and the rows of `pg_attribute` are in the order of their making. After a crash, a new partition can thus stop a subscription for nothing.
 Any other new partition is asked for rows that are no younger than its ATTACH.
 The random histories found that too weak, since updates can replace all such rows before the look. So it also counts as filled unless the row in its first slot is still there.
-That can stop a subscription for nothing: if an empty table is attached, and its first row is written and changed before the next look. A stop can be skipped, and a missed row cannot be seen.
+Bug 3517 showed that a greater xid proves nothing either. So an empty table that is attached, and filled by another transaction before the next look, stops a subscription for nothing. A stop can be skipped, and a missed row cannot be seen.
 
 A partition's own TRUNCATE is not sent either. It gives a new file, as VACUUM FULL does, but leaves `reltuples` at -1. After an ANALYZE, the first row tells: it is younger than the file.
 
@@ -45,7 +45,7 @@ The stop is written into the baseline, since its traces can vanish: the partitio
 |---|---|
 | Should the new copy replace our rows? | No. Users and other subscriptions may have written some. It waits until the table is empty |
 | Should `copy_data = false` accept the rows as they are? | No. An admin who adds another table would give up a due copy unawares |
-| Then how does one keep the rows of a dropped partition? | By SKIP, at the position plus one, where no record can begin. While it is stopped, the position does not move |
+| Then how does one keep the rows of a dropped partition? | By SKIP, at an odd position, where no record can begin. It has a digest of what the error names (bug 3517). While it is stopped, the position does not move |
 
 ### Upgrades
 

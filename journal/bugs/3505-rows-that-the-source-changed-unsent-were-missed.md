@@ -8,6 +8,6 @@
 
 **Fix.** The applier reads the source's catalog before each commit, compares it with a stored baseline, and stops before the transaction that has made the change (journal 3501). The stream's order of columns is compared too. The stop is recorded, and only a new copy or a SKIP ends it.
 
-**Test.** `subscriptions::drifts`, and the random histories. A TRUNCATE that names all partitions is still missed, and has a test that is expected to fail.
+**Test.** `subscriptions::drifts`, and the random histories. What is still missed is in the known issues, with tests that are expected to fail.
 
 **Cost.** A connection to the source, and two queries of its catalog for each commit. A dropped partition now stops the subscription.

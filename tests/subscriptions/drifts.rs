@@ -41,6 +41,12 @@ async fn rows_that_change_unsent_stop_it_after_the_earlier_transactions_until_th
         ),
         ("ALTER TABLE t ALTER b TYPE int USING b * 2", "was rewritten"),
         (&format!("{ATTACH}; COMMIT; UPDATE t SET a = 1"), "was attached"),
+        (
+            "BEGIN; CREATE TABLE t4 (LIKE t); SAVEPOINT s; INSERT INTO t4 VALUES (30); RELEASE s;
+             ALTER TABLE t ATTACH PARTITION t4 DEFAULT; COMMIT",
+            "was attached",
+        ),
+        ("ALTER TABLE t ALTER note TYPE text USING 'x', ALTER a TYPE bigint", "was rewritten"),
         ("TRUNCATE t1", "was truncated"),
         ("TRUNCATE t2; INSERT INTO t VALUES (10); ANALYZE t2", "was truncated"),
     ] {
@@ -83,7 +89,10 @@ async fn such_a_stop_outlives_its_cause_and_only_skip_accepts_it() {
     pair.agree_on("SELECT * FROM marks").await;
 
     pair.theirs.run("DROP TABLE t1; INSERT INTO marks VALUES (2)").await;
-    pair.skip(&pair.stops_with("was detached or dropped").await).await;
+    let first = pair.stops_with("was detached or dropped").await;
+    pair.theirs.run("ALTER TABLE t ALTER b TYPE int USING b * 2").await;
+    pair.skip(&first).await;
+    pair.skip(&pair.stops_with("was rewritten").await).await;
     pair.agree_on("SELECT * FROM marks").await;
     assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "19");
 
@@ -104,7 +113,7 @@ async fn changes_of_the_catalog_that_leave_the_rows_alone_do_not_stop_it() {
         &["ALTER TABLE t ADD c int DEFAULT 7"][..],
         &["VACUUM FULL t", "ALTER TABLE t ALTER a SET DEFAULT 1"],
         &["CREATE TABLE t3 PARTITION OF t FOR VALUES FROM (20) TO (30); INSERT INTO t VALUES (20)"],
-        &["CREATE TABLE t4 (LIKE t); ALTER TABLE t ATTACH PARTITION t4 DEFAULT", "INSERT INTO t VALUES (30)"],
+        &["CREATE TABLE t4 (LIKE t); ALTER TABLE t ATTACH PARTITION t4 DEFAULT; INSERT INTO t VALUES (30)"],
         &["TRUNCATE t; INSERT INTO t VALUES (1, '', 1, 1); ALTER TABLE t ALTER b SET NOT NULL"],
     ] {
         pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
@@ -133,13 +142,107 @@ async fn a_publication_without_truncates_lets_partitions_go() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn a_truncate_that_names_every_partition_is_noticed() {
+    let held = stops_or_agrees(&following().await, &["TRUNCATE t1, t2"]).await;
+    known_bug::shows("a subscription notices a TRUNCATE that names all partitions of a published root", held);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_partition_that_came_and_went_between_two_looks_is_noticed() {
+    let changes = ["CREATE TABLE t3 PARTITION OF t DEFAULT; INSERT INTO t VALUES (20)", "DROP TABLE t3"];
+    let held = stops_or_agrees(&following().await, &changes).await;
+    known_bug::shows(
+        "a subscription notices a partition that was made, filled and dropped while it was disabled",
+        held,
+    );
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_rewrite_beside_a_new_type_of_an_earlier_column_is_noticed() {
     let pair = following().await;
-    pair.theirs.run("TRUNCATE t1, t2; INSERT INTO marks VALUES (1)").await;
+    pair.ours.run("ALTER TABLE t ALTER a TYPE bigint").await;
+    let held = stops_or_agrees(&pair, &["ALTER TABLE t ALTER a TYPE bigint, ALTER b TYPE int USING b * 2"]).await;
+    known_bug::shows("a subscription notices a USING beside a new type of an earlier column", held);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_doubt_about_rows_that_were_all_sent_does_not_stop_it() {
+    let pair = following().await;
+    let changes = ["CREATE TABLE t3 (LIKE t); ALTER TABLE t ATTACH PARTITION t3 DEFAULT", "INSERT INTO t VALUES (20)"];
+    assert!(stops_or_agrees(&pair, &changes).await);
+    known_bug::shows(
+        "an empty table that is attached and then filled stops nothing",
+        pair.shown("state").await != "stopped",
+    );
+}
+
+/// The changes are made while the subscription is disabled.
+async fn stops_or_agrees(pair: &Pair, changes: &[&str]) -> bool {
+    pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+    let slot = "SELECT count(*) FROM pg_replication_slots WHERE active";
+    eventually("its applier has ended", async || pair.theirs.row(slot).await == "0").await;
+    for change in changes.iter().chain(&["TRUNCATE marks; INSERT INTO marks VALUES (1)"]) {
+        pair.theirs.run(change).await;
+    }
+    pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
     let has_stopped = async || pair.shown("state").await == "stopped";
     eventually("it goes on or stops", async || has_stopped().await || pair.ours.rows("TABLE marks").await == ["1"])
         .await;
-    let held = has_stopped().await || pair.ours.row("SELECT count(*) FROM t").await == "0";
-    known_bug::shows("a subscription notices a TRUNCATE that names all partitions of a published root", held);
+    let all = "SELECT count(*), sum(b) FROM t";
+    has_stopped().await || pair.ours.row(all).await == pair.theirs.row(all).await
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_volatile_default_stops_it_even_if_it_is_dropped_again_but_only_in_a_published_column() {
+    for (columns, stops) in [("", true), ("(id)", false)] {
+        let pair = Pair::start(1, "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE marks (n int)").await;
+        pair.ours.run("ALTER TABLE t ADD b float8").await;
+        pair.theirs
+            .run(&format!("INSERT INTO t VALUES (1); CREATE PUBLICATION one FOR TABLE t {columns}, marks"))
+            .await;
+        pair.subscribe("one").await;
+        pair.agree_on("SELECT id FROM t").await;
+        stops_or_agrees(&pair, &["ALTER TABLE t ADD b float8 DEFAULT random()", "ALTER TABLE t ALTER b DROP DEFAULT"])
+            .await;
+        assert_eq!(pair.shown("state").await == "stopped", stops, "{columns}");
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_source_that_was_put_back_before_the_first_copy_stops_it() {
+    let mut pair = Pair::start(1, "CREATE TABLE t (id int)").await;
+    pair.subscribe("p WITH (enabled = false)").await;
+    copy_disk(&mut pair).await;
+    pair.theirs.run("INSERT INTO t VALUES (1)").await;
+    pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+    pair.agree_on("SELECT * FROM t").await;
+    put_disk_back(&mut pair).await;
+    pair.theirs.run("INSERT INTO t SELECT generate_series(1, 5000)").await;
+    pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+    pair.stops_with("has other transactions").await;
+}
+
+async fn copy_disk(pair: &mut Pair) {
+    let data = pair.source.server.data();
+    pair.source.server.stop("fast").unwrap();
+    assert!(Command::new("cp").arg("-a").args([&data, &data.with_file_name("old")]).status().unwrap().success());
+    pair.source.start_again();
+    pair.theirs = pair.source.connect().await;
+}
+
+/// It leaves the subscription disabled.
+async fn put_disk_back(pair: &mut Pair) {
+    let data = pair.source.server.data();
+    pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+    pair.source.server.stop("fast").unwrap();
+    std::fs::remove_dir_all(&data).unwrap();
+    std::fs::rename(data.with_file_name("old"), data).unwrap();
+    pair.source.start_again();
+    pair.theirs = pair.source.connect().await;
 }
 
 #[tokio::test]
@@ -191,26 +294,15 @@ async fn a_source_that_was_put_back_stops_it_however_much_it_has_written_since()
         pair.theirs.run("CREATE PUBLICATION one FOR TABLE t; INSERT INTO t VALUES (0)").await;
         pair.subscribe("one").await;
         pair.agree_on("SELECT * FROM t").await;
-        let server = &pair.source.server;
-        let (data, old) = (server.data(), server.data().with_file_name("old"));
-        server.stop("fast").unwrap();
-        assert!(Command::new("cp").arg("-a").args([&data, &old]).status().unwrap().success());
-        pair.source.start_again();
-        pair.theirs = pair.source.connect().await;
+        copy_disk(&mut pair).await;
         pair.theirs.run(&format!("INSERT INTO {lost} SELECT generate_series(1, 1000)")).await;
         let has_passed = format!("'{}'", pair.theirs.row("SELECT pg_current_wal_flush_lsn()").await);
         eventually("the position has passed that", async || {
             pair.theirs.row(&format!("SELECT pg_lsn '{}' >= {has_passed}", pair.shown("position").await)).await == "t"
         })
         .await;
-        pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
         let before = pair.ours.row("SELECT count(*), sum(id) FROM t").await;
-
-        server.stop("fast").unwrap();
-        std::fs::remove_dir_all(&data).unwrap();
-        std::fs::rename(old, data).unwrap();
-        pair.source.start_again();
-        pair.theirs = pair.source.connect().await;
+        put_disk_back(&mut pair).await;
         let first = if lost == "t" { "unpublished" } else { "t" };
         pair.theirs.run(&format!("INSERT INTO {first} VALUES (-1)")).await;
         pair.theirs.run("INSERT INTO t SELECT generate_series(1, 5000)").await;

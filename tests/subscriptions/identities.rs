@@ -133,3 +133,21 @@ async fn with_a_full_identity_our_key_finds_a_row_that_differs_and_all_of_it_is_
         pair.agree_on(ALL).await;
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn rows_pass_through_each_others_keys_although_deletes_are_not_published() {
+    let pair = Pair::start(1, "CREATE TABLE other (id int)").await;
+    pair.ours.run("CREATE TABLE t (id int PRIMARY KEY, v int)").await;
+    pair.theirs
+        .run(
+            "CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, v int); ALTER TABLE t REPLICA IDENTITY FULL;
+             INSERT INTO t SELECT i, i FROM generate_series(1, 3) i; CREATE PUBLICATION inserts FOR TABLE other WITH (publish = 'insert');
+             CREATE PUBLICATION one FOR TABLE t WITH (publish = 'insert, update')",
+        )
+        .await;
+    pair.subscribe("one, inserts").await;
+    pair.agree_on(ALL).await;
+    pair.theirs.run("UPDATE t SET id = id + 1").await;
+    pair.agree_on(ALL).await;
+}

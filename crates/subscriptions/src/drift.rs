@@ -34,10 +34,8 @@ impl Drift {
 /// Since the table's baseline.
 pub async fn of(known: &SubscribedTable, look: &Look, source: &mut Connection, ours: &Snapshot) -> Result<Vec<Drift>> {
     let Some(old) = &known.baseline else { return Ok(Vec::new()) };
-    if let Some(message) = &old.divergence {
-        return Ok(vec![Drift::lasting(known.oid, message.clone(), None)]);
-    }
-    let mut drifts = Vec::from_iter(of_names(known, old.local, look, ours)?);
+    let mut drifts = Vec::from_iter(old.divergence.clone().map(|message| Drift::lasting(known.oid, message, None)));
+    drifts.extend(of_names(known, old.local, look, ours)?);
     // A baseline has no parts if the table was gone from the start.
     let Some(now) = look.tables.get(&known.oid).filter(|_| !old.parts.is_empty()) else { return Ok(drifts) };
     let old_parts = BTreeMap::from_iter(old.parts.iter().map(|it| ((it.oid, it.xid), it)));
@@ -108,14 +106,14 @@ async fn of_columns(
     let by_name = BTreeMap::from_iter(old.columns.iter().map(|it| (it.column.name.as_str(), it)));
     let by_number = BTreeMap::from_iter(old.columns.iter().map(|it| (it.number, it)));
     let type_of = |it: &SeenColumn| (it.column.type_oid, it.column.type_modifier);
-    let last_followed = old.columns.iter().filter(|it| is_followed(it)).map(|it| it.number).max();
-    // Whether its transaction may have had another reason to rewrite the table. A change of a type also touches the columns after it.
-    let is_explained = |suspect: &SeenColumn| {
-        let is_near =
-            |it: &SeenColumn| it.xid == suspect.xid || it.number < suspect.number && is_before(suspect.xid, it.xid);
-        let mut others = now.columns.iter().filter(|(it, _)| it.number != suspect.number && is_near(it));
-        others.any(|(it, filling)| {
-            by_number.get(&it.number).map_or(*filling == Filling::Generated, |old| type_of(old) != type_of(it))
+    // Whether another column's rewrite has touched its definition. A change of a type does so with the columns after it, and any
+    // rewrite with those that were added with a constant default.
+    let is_explained = |suspect: &SeenColumn, is_touched_by_any: bool| {
+        now.columns.iter().filter(|(it, _)| it.number != suspect.number).any(|(it, filling)| {
+            let is_retyped = by_number.get(&it.number).is_some_and(|old| type_of(old) != type_of(it));
+            let is_added = *filling == Filling::Unsent && !by_number.contains_key(&it.number);
+            is_retyped && it.number < suspect.number && !is_before(it.xid, suspect.xid)
+                || is_touched_by_any && it.xid == suspect.xid && (is_retyped || is_added)
         })
     };
     let mut retyped = Vec::new();
@@ -128,19 +126,17 @@ async fn of_columns(
             lasting(what, Some(new.xid));
             continue;
         }
-        // A column that was added lately may be published, although no change has shown it yet.
-        let matters = *filling != Filling::Generated && (is_followed(new) || Some(new.number) > last_followed);
         let is_written = match before {
-            _ if !may_be_rewritten || !matters || new.has_missing => false,
+            _ if !may_be_rewritten || *filling == Filling::Unsent || new.has_missing => false,
             Some(old) if old.xid == new.xid => false,
             Some(old) if type_of(old) != type_of(new) => {
                 retyped.extend(is_followed(new).then_some(new));
                 false
             }
-            Some(old) if is_rewritten || !old.has_missing => !is_explained(new),
+            Some(old) if is_rewritten || !old.has_missing => !is_explained(new, old.has_missing),
             None if *filling == Filling::Default => true,
-            // Any rewrite changes the definition of a column that was added with a constant default. VACUUM FULL does too.
-            _ => !is_explained(new) && source.has_rows_of(oid, new.xid).await?,
+            // It may have been TRUNCATE or VACUUM FULL. The rows tell, unless the definition has changed again since.
+            _ => !is_explained(new, true) && (is_before(now.xid, new.xid) || source.has_rows_of(oid, new.xid).await?),
         };
         if is_written {
             lasting(format!("column \"{name}\" of the source's table \"{table}\" was rewritten"), Some(new.xid));

@@ -41,6 +41,8 @@ pub struct Partitions(BTreeMap<u32, Option<Vec<String>>>);
 pub struct Identities {
     keys: Vec<Arc<Identity>>,
     whole: Option<Arc<Identity>>,
+    /// In place of `whole`, for deletes.
+    own_key: Option<Arc<Identity>>,
     /// What all of the keys have, and so what an update without an old tuple has surely kept.
     common: Arc<Identity>,
 }
@@ -84,16 +86,15 @@ impl Identities {
         keys.sort();
         keys.dedup();
         let common = keys.first().into_iter().flatten().copied().filter(|at| keys.iter().all(|key| key.contains(at)));
-        Self { common: key(common.collect()), keys: keys.into_iter().map(key).collect(), whole }
+        Self { common: key(common.collect()), keys: keys.into_iter().map(key).collect(), whole, own_key: None }
     }
 
-    /// For a stream that leaves changes out. A whole old tuple may then differ from the row that the last change gave, so changes
-    /// must fold by the key that will find their row here.
-    pub fn prefer_own_key(&mut self, relation: &Relation, ours: &Snapshot) -> Result<()> {
-        let Some(whole) = &mut self.whole else { return Ok(()) };
-        if let Some(places) = relations::own_key(ours, relation, whole)? {
-            *whole = Arc::new(Identity { places, kind: Kind::Unique });
-        }
+    /// For a stream that may leave updates out. A delete's whole old tuple may then differ from the row that was inserted, so it
+    /// goes by the key that will find the row here.
+    pub fn delete_by_own_key(&mut self, relation: &Relation, ours: &Snapshot) -> Result<()> {
+        let Some(whole) = &self.whole else { return Ok(()) };
+        let key = relations::own_key(ours, relation, whole)?;
+        self.own_key = key.map(|places| Arc::new(Identity { places, kind: Kind::Partial }));
         Ok(())
     }
 
@@ -101,10 +102,18 @@ impl Identities {
     pub fn of(&self, relation: &Relation, change: &RowChange) -> Result<&Arc<Identity>> {
         let found = match change {
             RowChange::Insert(_) => {
-                return Ok(self.whole.as_ref().filter(|_| self.keys.is_empty()).unwrap_or(&self.common));
+                return Ok(self
+                    .own_key
+                    .as_ref()
+                    .or(self.whole.as_ref())
+                    .filter(|_| self.keys.is_empty())
+                    .unwrap_or(&self.common));
             }
             RowChange::Update { old: None, .. } => Some(&self.common),
-            RowChange::Update { old: Some(old), .. } | RowChange::Delete(old) => self.of_old(old),
+            RowChange::Update { old: Some(old), .. } => self.of_old(old),
+            RowChange::Delete(old) => {
+                self.of_old(old).map(|it| self.own_key.as_ref().filter(|_| it.kind == Kind::Whole).unwrap_or(it))
+            }
         };
         found.filter(|it| !it.places.is_empty()).ok_or_else(|| {
             let message =

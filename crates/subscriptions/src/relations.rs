@@ -17,7 +17,7 @@ use crate::{
     source::pgoutput::Relation,
 };
 
-const MEND: &str = "Change the table here in the same way, and the subscription goes on by itself. \
+const MEND: &str = "Make all of the source's changes to the table here too, with the same USING, and the subscription goes on by itself. \
     ALTER SUBSCRIPTION .. REFRESH PUBLICATION accepts a dropped column or another type as it is.";
 
 pub const COPY_AGAIN: &str =

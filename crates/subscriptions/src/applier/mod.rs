@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use self::{
     streaming::Start,
-    watch::{Stop, Watch},
+    watch::{Found, Stop, Watch},
 };
 use crate::{
     source::{Address, Connection, Stream},
@@ -45,9 +45,10 @@ pub struct Applier {
     keeps_baselines: bool,
     /// A drift that the stream has shown, which the next attempt halts at.
     suspected: Option<Stop>,
+    found: Found,
     /// New tables wait until the others have got so far.
     catch_up_to: Lsn,
-    /// The snapshot of the tables that the open transaction has copied.
+    /// The snapshot of the tables that the open transaction has copied, if others must reach it.
     joins_at: Option<Lsn>,
     target: Target,
     account: Account,
@@ -74,6 +75,7 @@ impl Applier {
             witness: Witness { at: Lsn(0), commit_micros: None },
             keeps_baselines: false,
             suspected: None,
+            found: Found::default(),
             catch_up_to: Lsn(0),
             joins_at: None,
             taken: Default::default(),
@@ -133,11 +135,8 @@ impl Applier {
         let copies = has_new && (!has_old || position >= caught_up && stop.is_none());
         let joining = if copies { Some(self.copy_new_tables().await?) } else { None };
         if let Some((snapshot, _)) = joining {
-            if !has_old {
-                self.witness = Witness { at: snapshot, commit_micros: None };
-                return self.commit(snapshot).await.map(|()| self.report_streaming());
-            }
-            self.joins_at = Some(snapshot);
+            // Even if there are no others, the stream is read up to the snapshot, which gives the position its witness.
+            self.joins_at = has_old.then_some(snapshot);
             stop = self.look(&mut watch).await?.map(|stop| Stop { end: stop.end.max(snapshot), ..stop });
         }
         control.evict(slot, subscription.id).await?;

@@ -81,7 +81,7 @@ impl Applier {
             stream,
             watch,
             stop,
-            is_urgent: joining.is_some() || self.subscription.skipped == Some(self.place_of_drifts()),
+            is_urgent: joining.is_some() || self.has_changed_tables && self.subscription.skipped.is_some(),
             joining,
             round: Round::new(&self.account),
             described: Described::default(),
@@ -152,7 +152,7 @@ impl Applier {
     /// Says whether all is well.
     async fn look_again(&mut self, reading: &mut Reading) -> Result<bool> {
         let keys = |watch: &Watch| {
-            (Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone())), watch.look.leaves_out_changes)
+            (Vec::from_iter(watch.look.tables.values().map(|it| it.keys.clone())), watch.look.leaves_out_updates)
         };
         let old_keys = keys(&reading.watch);
         if beside(&mut reading.stream, self.look(&mut reading.watch)).await?.is_some() {
@@ -162,7 +162,7 @@ impl Applier {
         if old_keys != keys(&reading.watch) {
             reading.described.forget_identities();
             // The round may have been folded by the wrong identity.
-            if reading.watch.look.leaves_out_changes && !old_keys.1 {
+            if reading.watch.look.leaves_out_updates && !old_keys.1 {
                 return Ok(false);
             }
         }

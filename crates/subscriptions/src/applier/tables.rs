@@ -109,8 +109,8 @@ impl Applier {
         }
         let mut identities = Identities::new(relation, partitions, look.tables.get(&oid));
         let relation = Arc::new(Relation { name, ..relation.clone() });
-        if look.leaves_out_changes {
-            identities.prefer_own_key(&relation, &snapshot)?;
+        if look.leaves_out_updates {
+            identities.delete_by_own_key(&relation, &snapshot)?;
         }
         *taken = Some(Arc::new(Taken { relation, identities }));
         Ok(taken.clone())

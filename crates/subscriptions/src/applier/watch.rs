@@ -1,6 +1,10 @@
 //! Watches the source's catalog beside its stream. Nothing commits that the source has written after the last look.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    hash::{DefaultHasher, Hash, Hasher},
+    time::Duration,
+};
 
 use catalog::subscription::Lsn;
 use model::{ClusterVersion, Error, Result, interrupt};
@@ -20,6 +24,9 @@ const IDLE_TIME_DIVISOR: u32 = 20;
 /// Of the ends of the log that the stream has not reached. The oldest are kept, and the newest.
 const MOST_ENDS: usize = 64;
 
+/// An error names so many further drifts.
+const MOST_NAMED: usize = 50;
+
 pub struct Watch {
     source: Connection,
     pub look: Look,
@@ -33,6 +40,13 @@ pub struct Watch {
 pub struct Stop {
     pub drift: Drift,
     pub end: Lsn,
+}
+
+/// All the drifts of the last look.
+#[derive(Default, Hash)]
+pub struct Found {
+    messages: BTreeSet<String>,
+    xids: BTreeSet<u32>,
 }
 
 impl Stop {
@@ -68,6 +82,10 @@ impl Applier {
             drifts.extend(in_time(drift::of(table, &watch.look, &mut watch.source, &ours)).await?);
         }
         watch.next_look = began + LOOK_EVERY.max(IDLE_TIME_DIVISOR * began.elapsed());
+        self.found = Found {
+            messages: drifts.iter().map(|it| it.error.message.clone()).collect(),
+            xids: drifts.iter().filter_map(|it| it.xid).collect(),
+        };
         let is_accepted = self.subscription.skipped == Some(self.place_of_drifts());
         // Any xid serves as the origin, since they wrap around.
         let origin = drifts.iter().find_map(|it| it.xid).unwrap_or(0);
@@ -93,9 +111,12 @@ impl Applier {
         Ok(None)
     }
 
-    /// What SKIP takes in order to accept them. No record of the log begins there, since those are aligned.
-    pub(super) fn place_of_drifts(&self) -> Lsn {
-        Lsn(self.position.0 + 1)
+    /// What SKIP takes in order to accept them. It differs for any other set of them, so that none is accepted unseen. No record of
+    /// the log begins there, since those are aligned.
+    fn place_of_drifts(&self) -> Lsn {
+        let mut digest = DefaultHasher::new();
+        self.found.hash(&mut digest);
+        Lsn((self.position.0 + (digest.finish() >> 40)) | 1)
     }
 
     /// For when all transactions before the drift have been applied. One that lasts is recorded, so that it outlives its traces.
@@ -114,10 +135,14 @@ impl Applier {
         if error.hint.as_ref().is_some_and(|hint| hint != relations::COPY_AGAIN) {
             return error;
         }
-        let (name, place) = (sql::quote(&self.name), self.place_of_drifts());
-        let accept = format!(
-            "To go on with the rows of all tables as they are, run ALTER SUBSCRIPTION {name} SKIP (lsn = '{place}')."
+        self.found.messages.insert(error.message.clone());
+        let others = Vec::from_iter(
+            self.found.messages.iter().filter(|it| **it != error.message).take(MOST_NAMED).map(String::as_str),
         );
+        let error = if others.is_empty() { error } else { error.with_detail(format!("Also, {}.", others.join("; "))) };
+        let (name, place) = (sql::quote(&self.name), self.place_of_drifts());
+        let accept =
+            format!("To go on with the rows as they are, run ALTER SUBSCRIPTION {name} SKIP (lsn = '{place}').");
         let copy = if self.keeps_baselines { relations::COPY_AGAIN } else { relations::COPY_BY_HAND };
         error.with_hint(format!("{copy} {accept}"))
     }

@@ -20,8 +20,8 @@ pub struct Look {
     pub micros: i64,
     /// The transactions that had not ended then: these, and all from the second on.
     running: (Vec<u32>, u32),
-    /// One of the publications leaves out all inserts, updates or deletes.
-    pub leaves_out_changes: bool,
+    /// One of the publications leaves out updates.
+    pub leaves_out_updates: bool,
     /// All of them do. Their subscribers are then meant to keep the rows that the source removes in bulk.
     pub leaves_out_truncates: bool,
     /// By their oids. A table that only has the name of one that was asked for has no columns or parts.
@@ -53,7 +53,8 @@ pub struct Part {
 pub enum Filling {
     Null,
     Default,
-    Generated,
+    /// It is generated, or not in the column list of the publication.
+    Unsent,
 }
 
 impl Connection {
@@ -63,12 +64,12 @@ impl Connection {
         publications: &[String],
         tables: impl Iterator<Item = &'a SubscribedTable>,
     ) -> Result<Look> {
+        let publications = literals(publications);
         let query = format!(
             "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
              (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot(), \
-             (bool_and(pubinsert AND pubupdate AND pubdelete) IS FALSE)::text, (bool_or(pubtruncate) IS FALSE)::text \
-             FROM pg_publication WHERE pubname IN ({})",
-            literals(publications)
+             (bool_and(pubupdate) IS FALSE)::text, (bool_or(pubtruncate) IS FALSE)::text \
+             FROM pg_publication WHERE pubname IN ({publications})"
         );
         let rows = self.query(&query).await?;
         // The first number is the oldest of the others. An xid in the stream has no epoch.
@@ -81,7 +82,7 @@ impl Connection {
             end: first(&rows, 0)?,
             micros: first(&rows, 1)?,
             running,
-            leaves_out_changes: first(&rows, 3)?,
+            leaves_out_updates: first(&rows, 3)?,
             leaves_out_truncates: first(&rows, 4)?,
             tables: BTreeMap::new(),
         };
@@ -102,7 +103,9 @@ impl Connection {
                 WHERE c.oid IN (SELECT oid FROM wanted UNION SELECT c.oid FROM wanted JOIN pg_namespace n ON nspname = schema::name \
                 JOIN pg_class c ON (relname, relnamespace) = (name::name, n.oid)) \
              UNION ALL SELECT 2, attrelid, attname, a.xmin::text, concat_ws(' ', attnum, atttypid, atttypmod, atthasmissing, \
-                CASE WHEN attgenerated <> '' THEN 'g' WHEN atthasdef OR attidentity <> '' THEN 'd' ELSE 'n' END) \
+                CASE WHEN attgenerated <> '' OR EXISTS (SELECT FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid \
+                WHERE prrelid = attrelid AND pubname IN ({publications}) AND attnum <> ALL (prattrs::int2[])) THEN 'u' \
+                WHEN atthasdef OR attidentity <> '' THEN 'd' ELSE 'n' END) \
                 FROM wanted JOIN pg_attribute a ON attrelid = wanted.oid WHERE attnum > 0 AND NOT attisdropped \
              UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, c.xmin, sign(reltuples), \
                 EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
@@ -126,7 +129,7 @@ impl Connection {
                 ("2", &[number, type_oid, modifier, has_missing, filling]) => {
                     let column = SourceColumn { name, type_oid: parsed(type_oid)?, type_modifier: parsed(modifier)? };
                     let filling = match filling {
-                        "g" => Filling::Generated,
+                        "u" => Filling::Unsent,
                         "d" => Filling::Default,
                         _ => Filling::Null,
                     };
@@ -155,12 +158,12 @@ impl Connection {
         self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')"), true).await
     }
 
-    /// Whether the table's rows may stem from those that it had when this transaction attached it. They cannot if the first
-    /// that was ever written is still there, and is younger.
+    /// Whether the table's rows may stem from those that it had when this transaction attached it. Only its own later commands are
+    /// surely later: a greater xid may be that of a subtransaction, or of another session that has ended sooner.
     pub async fn may_have_had_rows(&mut self, oid: u32, xid: u32) -> Result<bool> {
         let question = |sample: &str, name: &str| {
             format!(
-                "EXISTS ({sample} WHERE age(xmin) > age('{xid}'::xid) OR xmin = '{xid}' AND (cmin::text::int8 > \
+                "EXISTS ({sample} WHERE (xmin = '{xid}' AND cmin::text::int8 > \
                  (SELECT nullif(cmin::text::int8, 0) FROM pg_inherits WHERE inhrelid = {oid})) IS NOT TRUE) \
                  OR EXISTS ({sample}) AND NOT EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)')"
             )
