@@ -39,3 +39,7 @@ Not tried: appointing another standby as soon as both are down. That would also 
 | 7 | a sixth more | taken, since placement tolerates a fifth anyway |
 | 6 | twice as much, and every write goes through that one node | not taken |
 | 5 | there is no such node | |
+
+## Checked
+
+Eight nodes of 0.9 were upgraded one by one beside a writer with a serial column. All 707 acknowledged rows were there, and no id was doubled. Then the five voters were destroyed. The recovered cluster had an older table whole, and its sequence went from 757 to 767.

@@ -135,9 +135,9 @@ async fn a_node_whose_log_was_trimmed_has_every_row_and_sends_its_state_to_new_v
     use_and_grow_each("stopped.tar.xz").await;
 }
 
-#[tokio::test]
-async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_for_that_node() {
-    let archive = Path::new(RELEASES).join("b0da9c4/killed.tar.xz");
+/// All nodes of the release's cluster but n3 run this build, so its version has not risen.
+async fn upgraded_but_for_one_node(release: &str) -> Cluster {
+    let archive = Path::new(RELEASES).join(release).join("killed.tar.xz");
     let cluster = Cluster::unstarted();
     unpack(&archive, cluster.dir());
     let old_host = relocate(&cluster);
@@ -153,6 +153,21 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
         tool(&cluster, &["gone", address, "--node", &waiting, "--secret-file", "secret"]).await.unwrap();
     }
     eventually("n1 serves", async || Client::connect(&cluster.node(1).dsn).await.is_ok()).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_word_order_that_the_last_release_refuses_is_not_stored_before_the_upgrade_is_complete() {
+    let cluster = upgraded_but_for_one_node("87b717ac").await;
+    let client = cluster.connect(1).await;
+    assert_eq!(client.row("SELECT DISTINCT cluster_version FROM shardline.nodes").await, "9");
+    let stored = client.simple_query("CREATE VIEW filled AS SELECT last_value(abs(1) IGNORE NULLS) OVER ()").await;
+    crate::known_bug::shows("no view is stored that a node of the last release cannot read", stored.is_err());
+}
+
+#[tokio::test]
+async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_for_that_node() {
+    let cluster = upgraded_but_for_one_node("b0da9c4").await;
     let client = cluster.connect(1).await;
     rewrite_rows(&client).await;
     check_answers(&client, cluster.dir()).await;
@@ -188,7 +203,7 @@ async fn the_cluster_serves_without_a_node_that_is_down_and_its_version_waits_fo
     let of_arrays = "SELECT array_upper(a, 1), 0 || a, (SELECT sum(i) FROM generate_subscripts(a, 1) i), 'a(=' ~ 'a\\(?=' \
         FROM (SELECT ARRAY[n, 5, 6] AS a FROM generate_series(4, 4) n) t";
     assert_eq!(client.row(of_arrays).await, "3|{0,4,5,6}|6|t");
-    restart(3).await;
+    cluster.launcher("restart --node n3").await;
     assert_eq!(client.rows(versions).await, ["f", "t"].map(|is_late| format!("{is_late}|{newest}|{newest}")));
     for query in newer {
         eventually(query, async || client.simple_query(query).await.is_ok()).await;

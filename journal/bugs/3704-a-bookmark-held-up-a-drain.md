@@ -10,4 +10,4 @@
 
 **Test.** `a_bookmark_holds_up_no_drain_and_outlasts_it`, in the simulation.
 
-**Cost.** One new command, from cluster version 10. A file that only a bookmark needs is not copied, so it goes if all three of its holders are drained, and reading the changes then fails.
+**Cost.** One new command, from cluster version 10. A file that only a bookmark needs is not copied, so it goes if all three of its holders are drained, and reading the changes can then fail (`a_bookmark_whose_nodes_have_all_been_drained_gives_its_changes_or_an_error`).
