@@ -8,7 +8,7 @@
 | An attached partition was missed if a subtransaction or another session had filled it, or after VACUUM FULL | A greater xid was taken for a later write | Only a later command of the attaching transaction counts as later |
 | A `USING` was missed beside a new type of a later column | Any new type in the transaction explained all columns | It explains only the columns after it, which it touches |
 | A volatile default was missed if the next statement dropped it | The rows were asked for the `xmin` of the last change of the column | A column that has changed after its table's row counts as rewritten |
-| The SKIP for one change accepted others that no error had named | Its position stood for whatever the next look found | The error names all, and the position has a digest of them |
+| The SKIP for one change accepted others that no error had named | Its position stood for whatever the next look found | It is for one table. The error names all of its changes, and the position has a digest of them |
 | A restored source was followed, if nothing had been streamed since the first copy | The position jumped to the snapshot, without a witness | The stream is read up to the snapshot |
 | A new column outside the publication's column list stopped it | The list was guessed from the columns in the stream | The look reads it |
 

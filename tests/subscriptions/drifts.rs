@@ -106,6 +106,20 @@ async fn such_a_stop_outlives_its_cause_and_only_skip_accepts_it() {
 
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
+async fn a_skip_accepts_the_changes_of_one_table() {
+    let pair = following().await;
+    pair.theirs
+        .run("DROP TABLE t1; INSERT INTO marks VALUES (1); ALTER TABLE marks ALTER n TYPE int USING n + 1")
+        .await;
+    pair.skip(&pair.stops_with("was detached or dropped").await).await;
+    pair.stops_with("was rewritten").await;
+    pair.ours.run(REFRESH).await;
+    pair.agree_on("SELECT * FROM marks").await;
+    assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "19");
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
 async fn changes_of_the_catalog_that_leave_the_rows_alone_do_not_stop_it() {
     let pair = following().await;
     pair.ours.run("ALTER TABLE t ADD c int DEFAULT 7").await;

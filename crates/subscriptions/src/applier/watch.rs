@@ -42,11 +42,21 @@ pub struct Stop {
     pub end: Lsn,
 }
 
-/// All the drifts of the last look.
+/// The drifts that the last look has found in the table with the earliest one.
 #[derive(Default, Hash)]
 pub struct Found {
     messages: BTreeSet<String>,
     xids: BTreeSet<u32>,
+}
+
+impl Found {
+    fn of_first_table(drifts: &[Drift]) -> Self {
+        let own = drifts.iter().filter(|it| it.oid == drifts[0].oid);
+        Self {
+            messages: own.clone().map(|it| it.error.message.clone()).collect(),
+            xids: own.filter_map(|it| it.xid).collect(),
+        }
+    }
 }
 
 impl Stop {
@@ -82,21 +92,21 @@ impl Applier {
             drifts.extend(in_time(drift::of(table, &watch.look, &mut watch.source, &ours)).await?);
         }
         watch.next_look = began + LOOK_EVERY.max(IDLE_TIME_DIVISOR * began.elapsed());
-        self.found = Found {
-            messages: drifts.iter().map(|it| it.error.message.clone()).collect(),
-            xids: drifts.iter().filter_map(|it| it.xid).collect(),
-        };
-        let is_accepted = self.subscription.skipped == Some(self.place_of_drifts());
         // Any xid serves as the origin, since they wrap around.
         let origin = drifts.iter().find_map(|it| it.xid).unwrap_or(0);
-        let earliest = drifts.iter().min_by_key(|it| (it.xid.map(|xid| xid.wrapping_sub(origin) as i32), !it.lasts));
-        if let Some(drift) = earliest.filter(|_| !is_accepted).cloned() {
-            return Ok(Some(Stop { end: if drift.xid.is_some() { watch.look.end } else { self.position }, drift }));
-        }
-        for table in self.subscription.tables.iter_mut().filter(|table| table.is_copied) {
+        drifts.sort_by_key(|it| (it.xid.map(|xid| xid.wrapping_sub(origin) as i32), !it.lasts));
+        self.found = Found::of_first_table(&drifts);
+        let is_accepted = self.subscription.skipped == Some(self.place_of_drifts());
+        let accepted = drifts.first().filter(|_| is_accepted).map(|it| it.oid);
+        drifts.retain(|it| Some(it.oid) != accepted);
+        self.found = Found::of_first_table(&drifts);
+        for table in &mut self.subscription.tables {
+            let has_drifted = Some(table.oid) == accepted;
+            if !table.is_copied || !drifts.is_empty() && !has_drifted {
+                continue;
+            }
             let now = watch.look.tables.get(&table.oid);
             let mut local = table.baseline.as_ref().and_then(|it| it.local);
-            let has_drifted = drifts.iter().any(|it| it.oid == table.oid);
             if has_drifted {
                 table.columns.sort_by_key(|it| now.and_then(|now| now.column(&it.name)).map(|it| it.number));
                 (table.name, local) = (now.map_or(&table.name, |now| &now.name).clone(), None);
@@ -105,6 +115,9 @@ impl Applier {
             let baseline = Some(drift::baseline(table, now, local));
             self.has_changed_tables |= has_drifted || table.baseline != baseline && self.keeps_baselines;
             table.baseline = baseline;
+        }
+        if let Some(drift) = drifts.into_iter().next() {
+            return Ok(Some(Stop { end: if drift.xid.is_some() { watch.look.end } else { self.position }, drift }));
         }
         watch.ends.truncate(MOST_ENDS - 1);
         watch.ends.push_back((watch.look.end, watch.look.micros));
@@ -127,7 +140,6 @@ impl Applier {
         }
         if self.keeps_baselines
             && self.has_changed_tables
-            && lasts
             && let Err(failure) = self.commit(self.position).await
         {
             return failure;
