@@ -67,6 +67,8 @@ async fn a_point_that_may_stand_between_thousands_needs_an_option() {
         ("", "k;v\na;1.500\nb;0.250\n", "", "1.500 0.250"),
         ("", "k;v;price\na;1.500;19.99\n", "", "1.500"),
         ("", "k,v\na,3\nb,1.500\n", "", "3.000 1.500"),
+        ("numeric", "v\n3\n1.500\n", "", "--decimal-comma"),
+        ("", "k;v\n1.1;5\n1.2;1.234\n", "", "--decimal-comma"),
         ("text", "k;v\na;1.500\n", "", "1.500"),
     ])
     .await;

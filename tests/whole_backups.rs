@@ -84,6 +84,27 @@ async fn a_schema_that_is_in_use_keeps_its_owner_and_grants() {
 }
 
 #[tokio::test]
+async fn a_table_in_the_public_of_a_new_cluster_does_not_keep_that_schema_open() {
+    let setup = "CREATE ROLE ann; CREATE TABLE pay AS SELECT 1 AS k; GRANT SELECT ON pay TO PUBLIC;
+        REVOKE ALL ON SCHEMA public FROM PUBLIC";
+    let ((old, _), new) = (saved(setup).await, Cluster::start(1).await);
+    let client = new.connect(1).await;
+    client.run("CREATE TABLE trial (k int)").await;
+    tool(&new, &["restore", old.dir().join("saved").to_str().unwrap()]).await.unwrap();
+    client.run("SET ROLE ann").await;
+    assert_eq!(client.state("TABLE public.pay").await, "42501");
+}
+
+#[tokio::test]
+async fn one_table_comes_without_the_roles_that_only_its_schema_names() {
+    let setup = "CREATE ROLE ann; CREATE SCHEMA s; GRANT USAGE ON SCHEMA s TO ann; CREATE TABLE s.t AS SELECT 1 AS k";
+    let (cluster, client) = saved(setup).await;
+    client.run("DROP SCHEMA s CASCADE; DROP ROLE ann").await;
+    restore(&cluster, "--only s.t").await.unwrap();
+    assert_eq!(client.rows("TABLE s.t").await, ["1"]);
+}
+
+#[tokio::test]
 async fn a_folder_that_a_later_snapshot_has_outdated_is_not_loaded() {
     let (cluster, client) = saved(
         "CREATE TABLE same AS SELECT 1 AS k; CREATE TABLE t AS SELECT nullif(k, 1) AS k FROM generate_series(1, 99) k",

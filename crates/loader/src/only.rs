@@ -6,6 +6,7 @@ use anyhow::{Result, ensure};
 use model::{FullName, PUBLIC};
 
 use crate::{
+    connection::{Connection, literal},
     definitions::{anything_made_by, forget_rights_of_others, leave_out_unfilled, name_after, name_in},
     manifest::Manifest,
     rights::SavedRights,
@@ -52,16 +53,41 @@ pub fn leave_out_present(manifest: &mut Manifest, present: &[(String, FullName)]
     forget_rights_of_others(manifest);
 }
 
+/// Other people's objects depend on the owner and the grants that somebody has given their schema. Nobody has given any to
+/// the `public` of a new cluster. Gives what the user should be told.
+pub async fn leave_out_schemas_in_use(
+    manifest: &mut Manifest,
+    present: &[(String, FullName)],
+    connection: &Connection,
+) -> Result<Vec<String>> {
+    let mut in_use = BTreeSet::from_iter(present.iter().filter(|it| it.0 != "schema").map(|it| it.1.schema.as_str()));
+    let mut notes = Vec::new();
+    for saved in manifest.rights.iter().flat_map(|it| &it.objects) {
+        let Some(schema) = saved.schema().filter(|it| in_use.contains(it.as_str())) else { continue };
+        let sql = format!("SELECT * FROM shardline.definition_of({}, 'schema rights')", literal(&schema));
+        let now = connection.value(&sql).await?;
+        if now.is_empty() {
+            in_use.remove(schema.as_str());
+        } else if now != saved.statements {
+            notes.push(format!(
+                "The schema {schema} is in use, so it keeps its owner and grants. The backup has others."
+            ));
+        }
+    }
+    keep_schemas(manifest, |schema| schema.is_none_or(|it| !in_use.contains(it)));
+    Ok(notes)
+}
+
+pub fn schema_after(start: &str, text: &str) -> Option<String> {
+    Some(name_in(name_after(&[start], text)?.trim_end_matches([';', '\n'])).ok()?.name)
+}
+
 /// Leaves out the statements and the rights of the other schemas. None stands for the database.
-pub fn keep_schemas(manifest: &mut Manifest, is_kept: impl Fn(Option<&str>) -> bool) {
-    let schema_after =
-        |start: &str, text: &str| Some(name_in(name_after(&[start], text)?.trim_end_matches([';', '\n'])).ok()?.name);
+fn keep_schemas(manifest: &mut Manifest, is_kept: impl Fn(Option<&str>) -> bool) {
     let name_of = |statement: &str| schema_after("CREATE SCHEMA IF NOT EXISTS ", statement.split(";\nCOMMENT").next()?);
     manifest.schemas.retain(|statement| name_of(statement).is_none_or(|it| is_kept(Some(&it))));
     if let Some(rights) = &mut manifest.rights {
-        rights
-            .objects
-            .retain(|it| !it.relation.is_empty() || is_kept(schema_after("ALTER SCHEMA ", &it.statements).as_deref()));
+        rights.objects.retain(|it| !it.relation.is_empty() || is_kept(it.schema().as_deref()));
     }
 }
 
@@ -70,7 +96,7 @@ fn made_name(statement: &str) -> Option<FullName> {
 }
 
 /// A default or a check has a name as its author wrote it, in any case.
-fn has_word(text: &str, word: &str) -> bool {
+pub fn has_word(text: &str, word: &str) -> bool {
     let (text, word) = (text.to_lowercase(), word.to_lowercase());
     let is_letter = |letter: char| letter.is_alphanumeric() || letter == '_';
     [word.replace('"', "\"\""), word.replace('\'', "''")].iter().any(|word| {

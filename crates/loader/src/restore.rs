@@ -86,9 +86,7 @@ impl Restore {
         if !self.only.is_empty() {
             only::leave_out_present(&mut manifest, &present);
         }
-        // Other people's objects depend on the owner and the grants of their schema.
-        let is_in_use = |schema: &str| present.iter().any(|(kind, it)| kind != "schema" && it.schema == schema);
-        only::keep_schemas(&mut manifest, |schema| !schema.is_some_and(is_in_use));
+        let mut notes = only::leave_out_schemas_in_use(&mut manifest, &present, &connection).await?;
         let first = manifest.tables.first().and_then(|table| Some(table.all_files().next()?.name));
         let on_nodes = match first.filter(|_| !self.through_client) {
             Some(path) if let Ok(Some(file)) = root.join(&path)?.file().await => {
@@ -97,12 +95,11 @@ impl Restore {
             _ => false,
         };
         write(&connection, &root, &manifest, &left_out, on_nodes).await.context("nothing was restored")?;
-        let note = match &manifest.rights {
-            Some(rights) => rights.restore(&connection).await.context("nothing was restored")?,
-            None => None,
-        };
+        if let Some(rights) = &manifest.rights {
+            notes.extend(rights.restore(&connection).await.context("nothing was restored")?);
+        }
         connection.commit().await?;
-        note.iter().for_each(|note| crate::report(std::io::stderr(), format_args!("note: {note}")));
+        notes.iter().for_each(|note| crate::report(std::io::stderr(), format_args!("note: {note}")));
         crate::report(std::io::stdout(), format_args!("Restored {}", manifest.summary()));
         Ok(())
     }

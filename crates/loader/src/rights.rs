@@ -5,13 +5,19 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::connection::{Connection, literal};
+use crate::{
+    connection::{Connection, literal},
+    only::{has_word, schema_after},
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedRights {
     /// Admins come first, since a cluster with passwords must have one.
     roles: Vec<SavedRole>,
     pub objects: Vec<SavedGrants>,
+    /// Roles of the backup that this restore does not make.
+    #[serde(skip)]
+    forgotten: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -28,6 +34,13 @@ pub struct SavedGrants {
     /// A table or a view, in its quotes. It is empty for a schema and for the database.
     pub relation: String,
     pub statements: String,
+}
+
+impl SavedGrants {
+    /// None unless these are a schema's.
+    pub fn schema(&self) -> Option<String> {
+        schema_after("ALTER SCHEMA ", &self.statements).filter(|_| self.relation.is_empty())
+    }
 }
 
 impl SavedRights {
@@ -47,7 +60,11 @@ impl SavedRights {
         let roles = connection.rows(sql).await?.into_iter().map(role).collect();
         let statements =
             connection.value("SELECT * FROM shardline.definition_of('shardline', 'database rights')").await?;
-        Ok(Some(Self { roles, objects: vec![SavedGrants { relation: String::new(), statements }] }))
+        Ok(Some(Self {
+            roles,
+            objects: vec![SavedGrants { relation: String::new(), statements }],
+            forgotten: Vec::new(),
+        }))
     }
 
     pub fn has_passwords(&self) -> bool {
@@ -55,7 +72,7 @@ impl SavedRights {
     }
 
     pub fn forget_roles(&mut self) {
-        self.roles.clear();
+        self.forgotten.extend(self.roles.drain(..).map(|role| role.name));
     }
 
     pub fn check(&self) -> Result<()> {
@@ -67,10 +84,10 @@ impl SavedRights {
     }
 
     /// Within the restore's transaction. A role that exists stays as it is. Gives what its user should be told.
-    pub async fn restore(&self, connection: &Connection) -> Result<Option<&'static str>> {
+    pub async fn restore(&self, connection: &Connection) -> Result<Vec<String>> {
         let is_admin = "SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user";
         if !has_roles(connection).await? || connection.value(is_admin).await? != "t" {
-            return Ok(Some("Roles, owners and grants were left out, since only an admin can restore those."));
+            return Ok(vec!["Roles, owners and grants were left out, since only an admin can restore those.".into()]);
         }
         let present = connection.rows("SELECT name, verifier IS NOT NULL FROM shardline.roles").await?;
         let asks_for_passwords = present.iter().any(|[_, has_password]| has_password == "t");
@@ -82,12 +99,23 @@ impl SavedRights {
             let create = format!("{statement}{}", password.unwrap_or_default());
             connection.run(&create).await.with_context(|| cannot_restore(statement))?;
         }
-        let later = new().map(|role| &role.later_statements).chain(self.objects.iter().map(|it| &it.statements));
-        for statement in later.flat_map(|text| sql::statements_in(text)) {
+        let (mut notes, mut later) = (Vec::new(), Vec::from_iter(new().map(|role| &role.later_statements)));
+        for grants in &self.objects {
+            let is_missing = |role: &&String| !present.contains(*role) && has_word(&grants.statements, role);
+            match grants.schema().and_then(|schema| Some((schema, self.forgotten.iter().find(is_missing)?))) {
+                Some((schema, role)) => notes.push(format!(
+                    "The schema {schema} is yours, and has no grants, since the cluster lacks the role {role}."
+                )),
+                None => later.push(&grants.statements),
+            }
+        }
+        for statement in later.into_iter().flat_map(|text| sql::statements_in(text)) {
             connection.rows::<0>(statement).await.with_context(|| cannot_restore(statement))?;
         }
-        Ok((self.has_passwords() && !asks_for_passwords)
-            .then_some("Passwords were left out, since this cluster asks for none."))
+        if self.has_passwords() && !asks_for_passwords {
+            notes.push("Passwords were left out, since this cluster asks for none.".into());
+        }
+        Ok(notes)
     }
 }
 

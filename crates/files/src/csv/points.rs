@@ -73,12 +73,15 @@ impl Points {
                 values.for_each(|(signs, value)| signs.add(value.trim_ascii(), &mut judge));
             }
         }
-        // Another column's `1.2` may be a code, so it outweighs only the delimiter.
-        let is_european = all.iter().any(|it| it.has_decimal_comma_or_dotted_date)
-            || layout.delimiter == b';' && !all.iter().any(|it| it.has_decimal_point);
+        // Another column's `1.2` may be a code, so it outweighs only the delimiter, and only for a column without whole numbers.
+        let has_points = all.iter().any(|it| it.has_decimal_point);
+        let has_commas_between_fields = layout.delimiter == b',' && all.len() > 1;
+        let is_european = all.iter().any(|it| it.has_decimal_comma_or_dotted_date);
         let is_doubtful = |it: &Signs| {
             !it.has_decimal_point
-                && (is_european || layout.delimiter != b',' && it.has_whole_number && it.has_final_zero)
+                && (is_european
+                    || layout.delimiter == b';' && (!has_points || it.has_whole_number)
+                    || !has_commas_between_fields && it.has_whole_number && it.has_final_zero)
         };
         let are_doubtful = Vec::from_iter(all.iter().map(is_doubtful));
         let is_ours = are_doubtful.contains(&true) && OwnMark::of(&self.file).is_there()?;
