@@ -17,11 +17,14 @@ use crate::{
     source::pgoutput::Relation,
 };
 
-const MEND: &str = "Change the table here in the same way, and the subscription goes on by itself. \
+const MEND: &str = "Make all of the source's changes to the table here too, with the same USING, and the subscription goes on by itself. \
     ALTER SUBSCRIPTION .. REFRESH PUBLICATION accepts a dropped column or another type as it is.";
 
 pub const COPY_AGAIN: &str =
     "To have it copied again, run ALTER SUBSCRIPTION .. REFRESH PUBLICATION, and empty the table here.";
+
+/// For what REFRESH cannot know of.
+pub const COPY_BY_HAND: &str = "To have the table copied again, take it out of the publication, REFRESH, empty it here, put it back, and REFRESH again.";
 
 /// What tells our table or partition of this name from another that has had the name.
 pub fn local_id(snapshot: &Snapshot, name: &FullName) -> Result<Option<TableId>> {

@@ -11,14 +11,14 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use catalog::subscription::{Lsn, Position, Subscription, SubscriptionAction, SubscriptionChange, Witness};
 use memory::Account;
-use model::{ClusterVersion, Error, Result, SqlState, interrupt};
+use model::{Error, Result, SqlState, interrupt};
 use system::{Following, FollowingState};
 use timeouts::Deadline;
 use tokio::time::{Instant, sleep};
 
 use self::{
     streaming::Start,
-    watch::{Stop, Watch},
+    watch::{Found, Stop, Watch},
 };
 use crate::{
     source::{Address, Connection, Stream},
@@ -41,13 +41,14 @@ pub struct Applier {
     position: Lsn,
     /// For the position that the open transaction would leave.
     witness: Witness,
-    /// The cluster's version has them, and witnesses.
+    /// The cluster's version had them, and witnesses, at the last look.
     keeps_baselines: bool,
     /// A drift that the stream has shown, which the next attempt halts at.
     suspected: Option<Stop>,
+    found: Found,
     /// New tables wait until the others have got so far.
     catch_up_to: Lsn,
-    /// The snapshot of the tables that the open transaction has copied.
+    /// The snapshot of the tables that the open transaction has copied, if others must reach it.
     joins_at: Option<Lsn>,
     target: Target,
     account: Account,
@@ -74,6 +75,7 @@ impl Applier {
             witness: Witness { at: Lsn(0), commit_micros: None },
             keeps_baselines: false,
             suspected: None,
+            found: Found::default(),
             catch_up_to: Lsn(0),
             joins_at: None,
             taken: Default::default(),
@@ -100,9 +102,14 @@ impl Applier {
         let suspected = self.suspected.take();
         let (subscription, Position { lsn: position, witness }) = self.read_catalog().await?;
         self.witness = witness.unwrap_or(Witness { at: position, commit_micros: None });
-        self.keeps_baselines = self.node.coordinator.catalog.latest().cluster_version() >= ClusterVersion::V10;
-        (self.subscription, self.position, self.has_changed_tables) =
-            (Subscription::clone(&subscription), position, false);
+        let earlier = std::mem::replace(&mut self.subscription, Subscription::clone(&subscription)).tables;
+        (self.position, self.has_changed_tables, self.keeps_baselines) = (position, false, false);
+        // Until the catalog has a table's baseline, as during an upgrade, it is only here.
+        for (table, earlier) in self.subscription.tables.iter_mut().zip(earlier) {
+            if table.is_copied && table.baseline.is_none() {
+                table.baseline = earlier.baseline;
+            }
+        }
         let slot =
             subscription.slot.as_deref().ok_or_else(|| Error::internal("an enabled subscription has no slot"))?;
         if subscription.system.is_none() {
@@ -128,11 +135,8 @@ impl Applier {
         let copies = has_new && (!has_old || position >= caught_up && stop.is_none());
         let joining = if copies { Some(self.copy_new_tables().await?) } else { None };
         if let Some((snapshot, _)) = joining {
-            if !has_old {
-                self.witness = Witness { at: snapshot, commit_micros: None };
-                return self.commit(snapshot).await.map(|()| self.report_streaming());
-            }
-            self.joins_at = Some(snapshot);
+            // Even if there are no others, the stream is read up to the snapshot, which gives the position its witness.
+            self.joins_at = has_old.then_some(snapshot);
             stop = self.look(&mut watch).await?.map(|stop| Stop { end: stop.end.max(snapshot), ..stop });
         }
         control.evict(slot, subscription.id).await?;
