@@ -13,7 +13,8 @@ use crate::{
 };
 
 /// Keeps these tables with their partitions and grants, and the schemas, types and sequences that they name.
-pub fn keep(manifest: &mut Manifest, names: &[String]) -> Result<()> {
+/// Gives the roles that it has left out.
+pub fn keep(manifest: &mut Manifest, names: &[String]) -> Result<Vec<String>> {
     let names = names.iter().map(|name| name_in(name)).collect::<Result<BTreeSet<_>>>()?;
     leave_out_unfilled(&mut manifest.tables, &manifest.views);
     manifest.tables.retain(|table| names.contains(&table.full_name()));
@@ -31,9 +32,9 @@ pub fn keep(manifest: &mut Manifest, names: &[String]) -> Result<()> {
     let schemas = BTreeSet::from_iter(manifest.statements().filter_map(|it| Some(made_name(it)?.schema)));
     keep_schemas(manifest, |name| name.is_some_and(|it| schemas.contains(it)));
     // No role is made: one that the cluster lacks may have been dropped on purpose.
-    manifest.rights.iter_mut().for_each(SavedRights::forget_roles);
+    let roles = manifest.rights.iter_mut().flat_map(SavedRights::forget_roles).collect();
     forget_rights_of_others(manifest);
-    Ok(())
+    Ok(roles)
 }
 
 /// A schema, a type or a sequence that the cluster still has is used as it is.

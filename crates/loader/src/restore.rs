@@ -68,9 +68,7 @@ impl Restore {
     pub async fn run(self) -> Result<()> {
         let root = Location::parse(&self.source)?;
         let mut manifest = Increments::list(&root).await?.chosen(self.at.as_deref()).await?;
-        if !self.only.is_empty() {
-            only::keep(&mut manifest, &self.only)?;
-        }
+        let forgotten_roles = if self.only.is_empty() { Vec::new() } else { only::keep(&mut manifest, &self.only)? };
         let left_out = self.without.apply(&mut manifest)?;
         for statement in &manifest.broken_views {
             let warning = "this view was broken when the backup was made, and is left out";
@@ -96,7 +94,7 @@ impl Restore {
         };
         write(&connection, &root, &manifest, &left_out, on_nodes).await.context("nothing was restored")?;
         if let Some(rights) = &manifest.rights {
-            notes.extend(rights.restore(&connection).await.context("nothing was restored")?);
+            notes.extend(rights.restore(&connection, &forgotten_roles).await.context("nothing was restored")?);
         }
         connection.commit().await?;
         notes.iter().for_each(|note| crate::report(std::io::stderr(), format_args!("note: {note}")));

@@ -15,9 +15,6 @@ pub struct SavedRights {
     /// Admins come first, since a cluster with passwords must have one.
     roles: Vec<SavedRole>,
     pub objects: Vec<SavedGrants>,
-    /// Roles of the backup that this restore does not make.
-    #[serde(skip)]
-    forgotten: Vec<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,19 +57,16 @@ impl SavedRights {
         let roles = connection.rows(sql).await?.into_iter().map(role).collect();
         let statements =
             connection.value("SELECT * FROM shardline.definition_of('shardline', 'database rights')").await?;
-        Ok(Some(Self {
-            roles,
-            objects: vec![SavedGrants { relation: String::new(), statements }],
-            forgotten: Vec::new(),
-        }))
+        Ok(Some(Self { roles, objects: vec![SavedGrants { relation: String::new(), statements }] }))
     }
 
     pub fn has_passwords(&self) -> bool {
         self.roles.iter().any(|role| !role.verifier.is_empty())
     }
 
-    pub fn forget_roles(&mut self) {
-        self.forgotten.extend(self.roles.drain(..).map(|role| role.name));
+    /// Gives their names.
+    pub fn forget_roles(&mut self) -> Vec<String> {
+        self.roles.drain(..).map(|role| role.name).collect()
     }
 
     pub fn check(&self) -> Result<()> {
@@ -84,7 +78,7 @@ impl SavedRights {
     }
 
     /// Within the restore's transaction. A role that exists stays as it is. Gives what its user should be told.
-    pub async fn restore(&self, connection: &Connection) -> Result<Vec<String>> {
+    pub async fn restore(&self, connection: &Connection, forgotten: &[String]) -> Result<Vec<String>> {
         let is_admin = "SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user";
         if !has_roles(connection).await? || connection.value(is_admin).await? != "t" {
             return Ok(vec!["Roles, owners and grants were left out, since only an admin can restore those.".into()]);
@@ -102,7 +96,7 @@ impl SavedRights {
         let (mut notes, mut later) = (Vec::new(), Vec::from_iter(new().map(|role| &role.later_statements)));
         for grants in &self.objects {
             let is_missing = |role: &&String| !present.contains(*role) && has_word(&grants.statements, role);
-            match grants.schema().and_then(|schema| Some((schema, self.forgotten.iter().find(is_missing)?))) {
+            match grants.schema().and_then(|schema| Some((schema, forgotten.iter().find(is_missing)?))) {
                 Some((schema, role)) => notes.push(format!(
                     "The schema {schema} is yours, and has no grants, since the cluster lacks the role {role}."
                 )),
