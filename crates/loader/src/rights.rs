@@ -5,7 +5,10 @@ use std::collections::BTreeSet;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::connection::{Connection, literal};
+use crate::{
+    connection::{Connection, literal},
+    only::{has_word, schema_after},
+};
 
 #[derive(Serialize, Deserialize)]
 pub struct SavedRights {
@@ -28,6 +31,13 @@ pub struct SavedGrants {
     /// A table or a view, in its quotes. It is empty for a schema and for the database.
     pub relation: String,
     pub statements: String,
+}
+
+impl SavedGrants {
+    /// None unless these are a schema's.
+    pub fn schema(&self) -> Option<String> {
+        schema_after("ALTER SCHEMA ", &self.statements).filter(|_| self.relation.is_empty())
+    }
 }
 
 impl SavedRights {
@@ -54,8 +64,9 @@ impl SavedRights {
         self.roles.iter().any(|role| !role.verifier.is_empty())
     }
 
-    pub fn forget_roles(&mut self) {
-        self.roles.clear();
+    /// Gives their names.
+    pub fn forget_roles(&mut self) -> Vec<String> {
+        self.roles.drain(..).map(|role| role.name).collect()
     }
 
     pub fn check(&self) -> Result<()> {
@@ -67,10 +78,10 @@ impl SavedRights {
     }
 
     /// Within the restore's transaction. A role that exists stays as it is. Gives what its user should be told.
-    pub async fn restore(&self, connection: &Connection) -> Result<Option<&'static str>> {
+    pub async fn restore(&self, connection: &Connection, forgotten: &[String]) -> Result<Vec<String>> {
         let is_admin = "SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user";
         if !has_roles(connection).await? || connection.value(is_admin).await? != "t" {
-            return Ok(Some("Roles, owners and grants were left out, since only an admin can restore those."));
+            return Ok(vec!["Roles, owners and grants were left out, since only an admin can restore those.".into()]);
         }
         let present = connection.rows("SELECT name, verifier IS NOT NULL FROM shardline.roles").await?;
         let asks_for_passwords = present.iter().any(|[_, has_password]| has_password == "t");
@@ -82,12 +93,23 @@ impl SavedRights {
             let create = format!("{statement}{}", password.unwrap_or_default());
             connection.run(&create).await.with_context(|| cannot_restore(statement))?;
         }
-        let later = new().map(|role| &role.later_statements).chain(self.objects.iter().map(|it| &it.statements));
-        for statement in later.flat_map(|text| sql::statements_in(text)) {
+        let (mut notes, mut later) = (Vec::new(), Vec::from_iter(new().map(|role| &role.later_statements)));
+        for grants in &self.objects {
+            let is_missing = |role: &&String| !present.contains(*role) && has_word(&grants.statements, role);
+            match grants.schema().and_then(|schema| Some((schema, forgotten.iter().find(is_missing)?))) {
+                Some((schema, role)) => notes.push(format!(
+                    "The schema {schema} is yours, and has no grants, since the cluster lacks the role {role}."
+                )),
+                None => later.push(&grants.statements),
+            }
+        }
+        for statement in later.into_iter().flat_map(|text| sql::statements_in(text)) {
             connection.rows::<0>(statement).await.with_context(|| cannot_restore(statement))?;
         }
-        Ok((self.has_passwords() && !asks_for_passwords)
-            .then_some("Passwords were left out, since this cluster asks for none."))
+        if self.has_passwords() && !asks_for_passwords {
+            notes.push("Passwords were left out, since this cluster asks for none.".into());
+        }
+        Ok(notes)
     }
 }
 
