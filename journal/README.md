@@ -508,3 +508,17 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3362](3362-the-audit-record.md) The record of logins, grants and definitions
 - [3365](3365-half-an-hour-of-live-traffic.md) Half an hour of live traffic
 - [3368](3368-the-held-out-warehouse-at-0-9.md) The held-out warehouse at 0.9
+
+**0.10**
+- [3400](3400-the-catalogs-time.md) The catalog's time
+- [3401](3401-the-room-of-a-commit.md) The room of a commit
+- [3402](3402-history-goes-last.md) History goes last
+- [3450](3450-what-undrop-knows.md) What an UNDROP knows, and which rows a clone gets
+- [3500](3500-how-a-change-names-its-row.md) How a change names its row
+- [3501](3501-watching-the-sources-catalog.md) Watching the source's catalog
+- [3550](3550-a-call-is-one-thing.md) A call of a function in SQL is one thing
+- [3551](3551-all-reads-are-premises.md) All that a serializable transaction reads is a premise
+- [3600](3600-a-barrier-that-stands-only-after-an-error.md) A barrier that stands only after an error
+- [3601](3601-a-revoke-in-an-open-transaction.md) A REVOKE in an open transaction
+- [3700](3700-what-a-recovery-must-not-undo.md) What a recovery must not undo
+- [3750](3750-telling-a-crash-from-a-restart.md) Telling a crash from a restart

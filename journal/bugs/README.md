@@ -688,3 +688,156 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3366](3366-a-probe-broke-the-copy-of-a-go-client.md) A probe broke the COPY of a Go client
 - [3367](3367-a-lone-statement-got-two-policies.md) A lone statement got the rows of two policies at once
 - [3369](3369-a-test-outlasted-its-fault.md) A test outlasted its fault
+
+**0.10: History**
+- [3403](3403-clones-copied-inlined-rows.md) Clones and past states copied inlined rows until the voters were full
+- [3404](3404-a-drop-on-full-disks-stopped-the-cluster.md) A DROP on full disks, or a flood of wide tables, stopped the cluster
+- [3405](3405-a-voters-file-never-shrank.md) A voter's file never shrank
+- [3406](3406-one-clock-erased-history.md) One wrong clock erased history
+- [3407](3407-as-of-gave-later-rows.md) AS OF gave the rows of a later moment
+- [3408](3408-a-passing-shortage-erased-history.md) A passing shortage erased history
+- [3409](3409-history-was-given-up-while-nodes-were-down.md) History was given up while its nodes were only down
+- [3410](3410-a-kept-state-lost-its-files-in-a-split.md) A state that was still kept lost its files under a reader
+- [3411](3411-a-small-tables-large-change-could-not-be-undone.md) A small table's large change could not be undone
+- [3412](3412-as-of-a-parameter-had-todays-columns.md) AS OF a parameter had only today's columns
+- [3413](3413-a-pack-that-was-put-back-was-not-found.md) A pack that was put back was not found
+- [3414](3414-replacing-a-spare-stopped-the-catalog.md) Replacing a spare state stopped the catalog for good
+- [3415](3415-streams-of-writes-used-up-the-room-of-drops.md) Streams of writes used up the room of dropped tables
+- [3416](3416-clocks-that-were-set-back-together.md) Clocks that were set back together showed deleted rows
+
+**0.10: Clones and UNDROP**
+- [3451](3451-undrop-fell-back-to-an-older-table.md) UNDROP fell back to an older table
+- [3452](3452-a-renamed-table-was-kept-under-its-old-name.md) A table that was renamed and dropped was kept under its old name
+- [3453](3453-undrop-left-out-partitions-and-sequences.md) UNDROP left out partitions, owned sequences and foreign keys
+- [3454](3454-undrop-failed-on-the-name-of-a-key.md) UNDROP failed on the name of a key
+- [3455](3455-an-open-undrop-committed-an-outdated-table.md) An open UNDROP committed an outdated table
+- [3456](3456-a-clone-got-rows-that-its-transaction-never-saw.md) A clone got rows that its transaction never saw
+- [3457](3457-a-bookmark-missed-a-restored-or-swapped-table.md) A bookmark's reader missed the rows of a restored or a swapped table
+- [3458](3458-attach-discarded-history.md) ATTACH discarded a table's history
+- [3459](3459-purge-of-a-partition-kept-its-own-states.md) PURGE of a partition kept its own states
+- [3460](3460-an-open-undrop-reported-lost-data.md) An open UNDROP reported lost data
+- [3461](3461-a-split-copied-a-file-for-each-clone.md) A split copied a file for each clone that had other columns
+
+**0.10: Subscriptions**
+- [3500](3500-one-delete-under-a-root-emptied-the-table.md) One delete under a partitioned root emptied the table
+- [3501](3501-updates-under-a-root-with-full-identity-were-dropped.md) Updates under a root with a full identity were dropped
+- [3502](3502-one-change-hit-every-row-that-its-key-fitted.md) One change hit every row that its key fitted
+- [3503](3503-a-refresh-took-a-renamed-table-for-copied.md) Tables were followed by name here and by oid there
+- [3504](3504-a-refresh-without-a-copy-gave-up-a-first-copy.md) A refresh without a copy gave up a first copy
+- [3505](3505-rows-that-the-source-changed-unsent-were-missed.md) Rows that the source changed without sending them were missed
+- [3506](3506-a-restored-source-was-followed-again.md) A restored source was followed again once it had written enough
+- [3507](3507-first-copies-passed-the-budget.md) First copies passed the budget
+- [3508](3508-a-local-writer-starved-a-subscription.md) A light local writer starved a subscription
+- [3509](3509-a-first-copy-never-ended-beside-truncate.md) A first copy never ended beside TRUNCATE
+- [3510](3510-skip-could-not-pass-a-large-row.md) SKIP could not pass a large row
+- [3511](3511-a-bad-row-during-a-refresh-was-not-named.md) A bad row during a refresh was not named
+- [3512](3512-the-lag-was-zero-while-the-source-read-its-log.md) The lag was zero while the source worked off its log
+- [3513](3513-a-canceled-creation-left-its-slot.md) A canceled CREATE SUBSCRIPTION left its slot
+- [3514](3514-a-delete-took-a-row-with-other-trailing-spaces.md) A delete took a row with other trailing spaces
+- [3515](3515-an-update-left-out-the-columns-that-the-source-had-kept.md) An update left out the columns that the source had kept
+- [3516](3516-a-row-outlived-a-delete-in-the-round-of-its-insert.md) A row outlived a delete in the round of its insert
+- [3517](3517-gaps-in-the-first-watch-of-the-source.md) Gaps in the first watch of the source
+
+**0.10: Functions, transactions and newer SQL**
+- [3550](3550-a-built-in-took-a-users-calls.md) A built-in function took the calls of a user's
+- [3551](3551-a-body-was-matched-with-keys.md) A function's body was matched with keys, and its argument was not
+- [3552](3552-case-did-not-guard-an-argument.md) CASE did not guard a function's argument
+- [3553](3553-setof-forgot-its-table.md) SETOF forgot its table
+- [3554](3554-volatile-functions.md) VOLATILE functions missed their statement's rows, or ran once
+- [3555](3555-collations-of-calls-and-returned-rows.md) Calls and returned rows had the wrong collation
+- [3556](3556-currval-after-a-write-in-with.md) currval after a write in WITH was the previous id
+- [3557](3557-batched-upserts-called-on-old-rows.md) Upserts in a batch called a function on old rows
+- [3558](3558-serializable-missed-definitions.md) SERIALIZABLE missed views, functions and the catalog
+- [3559](3559-execute-used-two-transactions.md) EXECUTE computed its arguments in another transaction
+- [3560](3560-for-update-at-the-start-of-a-pipeline.md) FOR UPDATE at the start of a pipeline checked nothing
+- [3561](3561-for-update-ignored-rights.md) FOR UPDATE ignored rights, and could not precede LIMIT
+- [3562](3562-a-restricted-role-had-no-primary-key.md) A restricted role could not group by a primary key
+- [3563](3563-medians-and-quantiles.md) median cut sums, and lost infinities
+- [3564](3564-new-words-were-aliases.md) ASOF and QUALIFY were read as aliases
+- [3565](3565-infinite-times-and-guards.md) Two rewrites forgot infinite times
+- [3566](3566-padded-values-were-one.md) A subquery took padded values for one
+- [3567](3567-a-batch-hid-its-error.md) A batch hid a type error behind 25P02
+- [3568](3568-temporary-views-of-other-sessions.md) Others' temporary views were copied, or overlooked
+- [3569](3569-temporary-views-stayed.md) Temporary views outlasted DISCARD TEMP and a Flight client
+- [3570](3570-a-view-outlived-a-detached-column.md) A view outlived a column of a detached partition
+- [3571](3571-a-float-sum-with-exclude.md) A sum of floats with EXCLUDE had another last digit
+- [3572](3572-an-unread-with-needed-rights.md) An unread recursive or nested WITH needed privileges
+
+**0.10: Rights and the audit record**
+- [3602](3602-a-cast-and-extract-told-of-hidden-rows.md) A cast and extract told of hidden rows
+- [3603](3603-counters-told-of-hidden-rows.md) Counters told of hidden rows
+- [3604](3604-part-and-a-partitions-bound-told-of-columns.md) PART and a partition's bound told of columns that were not granted
+- [3605](3605-a-new-owner-opened-a-materialized-view.md) A new owner opened a materialized view
+- [3606](3606-a-revoke-reached-open-transactions-late.md) A REVOKE reached open transactions late
+- [3607](3607-a-temporary-view-kept-a-role.md) A temporary view kept a role from being dropped
+- [3608](3608-the-audit-record-lacked-options-and-refusals.md) The audit record lacked options and refusals
+- [3609](3609-the-audit-record-lost-confirmed-grants.md) The audit record silently lost confirmed grants
+- [3610](3610-a-portal-read-as-a-later-role.md) A portal read as a later role
+- [3611](3611-a-token-outlived-a-lockout.md) A token outlived its user's lockout
+- [3612](3612-a-restore-kept-a-dropped-role.md) A restore kept a role that had been dropped
+- [3613](3613-drop-owned-left-the-grants-on-locations.md) DROP OWNED left the grants on locations
+- [3614](3614-a-definition-told-a-sequences-position.md) A definition told a sequence's position
+- [3615](3615-an-admin-with-a-long-name-could-not-be-dropped.md) An admin with a long name could not be dropped
+- [3616](3616-a-restricted-role-could-not-group-by-a-key.md) A restricted role could not group by a primary key
+
+**0.10: Lake tables, loads, backups and commits**
+- [3650](3650-a-mostly-empty-column-could-not-be-read.md) A mostly empty column could be loaded but not read
+- [3651](3651-long-lines-on-many-parsers-passed-the-budget.md) Long lines on many parsers passed the budget
+- [3652](3652-the-list-of-kept-frames-could-not-spill.md) The list of kept frames could not spill
+- [3653](3653-an-append-took-a-name-that-had-been-cleaned-up.md) An append to Iceberg took a name that had been cleaned up
+- [3654](3654-a-folder-gave-a-dropped-tables-rows.md) An Iceberg folder gave a dropped table's rows
+- [3655](3655-one-statement-read-two-snapshots-of-a-lake-table.md) One statement read two snapshots of a lake table
+- [3656](3656-a-cut-manifest-list-lost-rows.md) A manifest list that was cut between blocks lost rows
+- [3657](3657-what-a-log-said-oddly-was-taken-for-nothing.md) What a lake table's log said oddly was taken for nothing
+- [3658](3658-a-partition-did-not-supply-a-structs-member.md) A partition did not supply a struct's member
+- [3659](3659-an-append-converted-otherwise-than-insert.md) An append to Iceberg converted otherwise than INSERT
+- [3660](3660-a-failed-pipeline-kept-its-appends.md) A failed pipeline kept its appends to Iceberg
+- [3661](3661-an-append-made-a-table-inside-another-dataset.md) An append made a table inside another dataset in S3
+- [3662](3662-bounds-crowded-out-a-wide-tables-files.md) Bounds crowded out a wide lake table's files
+- [3663](3663-old-arrows-statistics-were-believed.md) Old Arrow's statistics of a dictionary were believed
+- [3664](3664-nested-values-lost-their-parquet-types.md) Nested values lost their Parquet types
+- [3665](3665-an-unknown-arrow-type-made-the-reader-panic.md) An unknown Arrow type made the reader panic
+- [3666](3666-a-load-guessed-two-digit-years.md) A load guessed two-digit years
+- [3667](3667-a-load-turned-the-sign-of-an-offset.md) A load turned the sign of an offset
+- [3668](3668-points-between-thousands-were-decimals.md) Points between thousands were read as decimals
+- [3669](3669-a-long-json-key-loaded-as-null.md) A long JSON key loaded as NULL
+- [3670](3670-an-export-did-not-load-back.md) A CSV export did not load back
+- [3671](3671-a-backup-left-out-views-of-pg-stat-activity.md) A backup left out views of pg_stat_activity
+- [3672](3672-without-views-dropped-other-rights.md) --without-views dropped the rights of sequences and types
+- [3673](3673-a-restore-doubled-the-names-of-parts.md) A restore doubled the names of keys and sequences
+- [3674](3674-an-older-snapshot-passed-for-the-last.md) An older snapshot passed for the last
+- [3675](3675-a-restore-dropped-the-rights-on-public.md) A restore dropped the rights on the schema public
+- [3676](3676-a-restore-and-the-rights-of-schemas.md) A restore gave away a schema, or made it without its rights
+- [3677](3677-ordinary-statements-stopped-every-backup.md) Ordinary statements stopped every backup
+- [3678](3678-a-rewrite-looked-values-up-in-the-wrong-table.md) A rewrite looked values up in the wrong table
+- [3679](3679-one-statement-listed-a-folder-twice.md) One statement listed a folder twice
+- [3680](3680-a-stores-error-ruled-a-file-out.md) A store's error ruled a file out
+- [3681](3681-an-append-of-a-dropped-user-committed.md) An append of a dropped user committed
+- [3682](3682-an-ingest-made-text-of-json.md) An ingest made text of JSON
+- [3683](3683-a-commit-took-effect-after-its-unknown-outcome.md) A commit took effect after its 40003
+- [3684](3684-undrop-set-a-shared-sequence-back.md) UNDROP set a shared sequence back
+- [3685](3685-undrop-was-refused-over-other-objects-names.md) UNDROP was refused over other objects' names
+- [3686](3686-one-table-kept-public-open-after-a-restore.md) One table kept `public` open after a restore
+- [3687](3687-points-between-thousands-in-two-more-files.md) Points between thousands, in two more files
+
+**0.10: Recovery, drains and upgrades**
+- [3701](3701-a-recovery-undid-a-revoke.md) A recovery undid a REVOKE and repeated a sequence
+- [3702](3702-shards-on-voters-alone.md) Seven to nine nodes, and a first write, kept shards on voters alone
+- [3703](3703-a-recovery-beside-new-voters.md) A recovery went ahead beside voters that its copy did not list
+- [3704](3704-a-bookmark-held-up-a-drain.md) A bookmark held up a drain for an hour
+- [3705](3705-new-syntax-during-an-upgrade.md) An upgraded node used what the old ones lack
+- [3706](3706-the-word-system-time-took-three-aliases.md) The word system_time took three aliases away
+- [3707](3707-a-restored-view-gained-system-columns.md) A restored view of a system view gained columns
+
+**0.10: Limits**
+- [3751](3751-a-statement-ended-nodes-again-and-again.md) A statement ended nodes again and again
+- [3752](3752-a-queued-query-lost-its-pin.md) A queued query lost its pin
+- [3753](3753-a-write-in-with-blamed-a-node.md) A write in WITH blamed a node for a lack of room
+- [3754](3754-a-groups-ticket-served-on-all-nodes.md) A replica group's ticket served on all nodes
+- [3755](3755-a-move-failed-when-its-spill-space-was-taken.md) A move failed when its spill space was taken back
+- [3756](3756-many-sessions-could-not-be-counted.md) Many sessions could not be counted
+- [3757](3757-medians-took-cubic-time.md) Medians of many columns took cubic time
+- [3758](3758-upserts-of-a-hot-key-starved.md) Upserts of one hot key starved
+- [3759](3759-a-ready-replica-lacked-old-files.md) A ready replica lacked the files of older snapshots
+- [3760](3760-a-long-query-never-heard-of-new-replicas.md) A long query never heard of new replicas
+- [3761](3761-many-memberships-could-not-be-restored.md) Users with many memberships could not be restored
