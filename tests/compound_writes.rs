@@ -62,7 +62,7 @@ async fn a_race_loses_no_row_and_no_function() {
 async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
     let cluster = Cluster::on_files_with(1, "--memory 128MiB --threads 2 --spill 40MiB").await;
     let client = cluster.connect(1).await;
-    client.run("CREATE TABLE live AS SELECT id, md5(id::text) AS s FROM generate_series(1::bigint, 300000) id").await;
+    client.run("CREATE TABLE live AS SELECT id, md5(id::text) AS s FROM generate_series(1::bigint, 600000) id").await;
     client.run("CREATE TABLE archive (LIKE live); CREATE USER ann PASSWORD 'secret' RIGHTS read").await;
     client.run("CREATE RESOURCE GROUP favored WITH (CPU_WEIGHT = 500); ALTER ROLE ann RESOURCE GROUP favored").await;
     let ann = crate::derived::as_ann(&cluster).await;
@@ -75,7 +75,8 @@ async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
     };
     let sql = "WITH gone AS (DELETE FROM live RETURNING *) INSERT INTO archive SELECT * FROM gone";
     tokio::join!(client.run(sql), take_all_space);
-    assert_eq!(client.row(TOTALS).await, "NULL|45000150000");
+    cluster.until_logged(1, "taken back").await;
+    assert_eq!(client.row(TOTALS).await, "NULL|180000300000");
 }
 
 #[tokio::test]

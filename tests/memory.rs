@@ -407,7 +407,7 @@ async fn many_copies_of_long_lines_on_many_threads_stay_within_the_budget() {
 /// Beyond 16 arguments, those that are alike share an aggregation.
 #[tokio::test]
 async fn percentiles_of_many_columns_spill_nothing_and_equal_those_of_each() {
-    let cluster = Cluster::start_with(3, "--spill 64MiB").await;
+    let cluster = Cluster::start_with(3, "--memory 128MiB --threads 2 --spill 16MiB").await;
     let client = cluster.connect(1).await;
     let values =
         Vec::from_iter((0..20).map(|n| format!("nullif(i * {} % {}, 7)::int AS c{n}", 7919 + 2 * n, 20011 - n)));

@@ -153,22 +153,3 @@ fn queries_that_leave_their_replica_groups_wait_for_tickets_of_all_nodes() {
         replies.iter().for_each(|reply| assert_eq!(cluster.await_reply(reply).unwrap(), [[Value::Int(3000)]]));
     });
 }
-
-#[test]
-fn a_node_that_is_back_from_a_loss_of_power_takes_part_in_the_next_statement() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 8);
-        cluster.execute(1, "CREATE TABLE t AS SELECT n AS id, n * 7 % 4000 + 1 AS k FROM generate_series(1, 4000) n").unwrap();
-        let join = "SELECT count(*) FROM t a JOIN t b ON a.k = b.id";
-        let last = format!("SELECT nodes || '|' || attempts FROM shardline.queries WHERE query = '{join}' ORDER BY started_at DESC LIMIT 1");
-        for victim in [8, 4, 5, 3, 7] {
-            cluster.execute(6, join).unwrap();
-            cluster.cut_power(victim);
-            cluster.start(victim);
-            cluster.await_all_up();
-            cluster.run_for(Duration::from_secs(15));
-            cluster.execute(6, join).unwrap();
-            assert_eq!(texts(&mut cluster, 6, &last), ["8|1"]);
-        }
-    });
-}

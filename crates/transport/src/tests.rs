@@ -393,3 +393,22 @@ async fn threads_that_write_for_themselves_share_a_socket_with_those_that_do_not
         sleep(Duration::from_millis(50)).await;
     }
 }
+
+#[tokio::test]
+async fn a_connection_that_has_carried_only_one_way_messages_ends_with_its_peers_process() {
+    let (a, b) = pair();
+    let (lengths, _received) = mpsc::channel(8);
+    let handler: Arc<dyn OneWayHandler> = Arc::new(Lengths(lengths));
+    b.serve_one_way(Arc::downgrade(&handler));
+    let (_, first) = (a.incarnate(), b.incarnate());
+    let link = a.link(B);
+    link.note(Bytes::from_static(b"note")).unwrap();
+    let introduced = async {
+        while a.latest_incarnation(B) != first {
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    timeout(Duration::from_secs(30), introduced).await.expect("the peer never said who it is");
+    a.fence(B, model::Incarnation { number: first.number + 1, draw: 0 });
+    assert!(link.note(Bytes::from_static(b"note")).is_err());
+}
