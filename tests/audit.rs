@@ -62,6 +62,10 @@ async fn a_change_of_rights_is_recorded_with_all_but_its_password() {
     let padded = format!("GRANT /* {} */ a TO CURRENT_USER", "é".repeat(20_000));
     admin.run(&padded).await;
     assert_eq!(admin.rows(RIGHTS).await[changes.len()..].concat(), padded);
+    for _ in 0..80 {
+        admin.run(&format!("GRANT /* {} */ a TO CURRENT_USER", "x".repeat(250_000))).await;
+    }
+    assert_eq!(admin.rows(&format!("{RIGHTS} LIMIT {}", changes.len())).await, changes.map(|it| it.1));
 }
 
 #[tokio::test]

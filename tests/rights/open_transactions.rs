@@ -274,6 +274,17 @@ async fn the_privileges_of_a_write_must_last_until_its_commit() {
         admin.run(&format!("REVOKE {revoke}")).await;
         assert_eq!(ann.state("COMMIT").await, "42501", "{sql}");
     }
+    for sql in ["GRANT SELECT ON hr.pay TO ann", "ALTER DEFAULT PRIVILEGES FOR ROLE bob GRANT SELECT ON TABLES TO ann"]
+    {
+        admin.run("GRANT bob TO ann").await;
+        ann.run(&format!("BEGIN; {sql}")).await;
+        admin.run("REVOKE bob FROM ann").await;
+        assert_eq!(ann.state("COMMIT").await, "40001", "{sql}");
+    }
+    admin.run("GRANT DELETE ON hr.pay TO ann").await;
+    ann.run(&format!("{BEGIN}; DELETE FROM hr.pay; ROLLBACK TO s; CREATE TEMP TABLE own (a int)")).await;
+    admin.run("REVOKE DELETE ON hr.pay FROM ann").await;
+    ann.run("COMMIT").await;
     // Neither another's REVOKE of something else counts, nor one of its own.
     admin.run("GRANT INSERT, DELETE ON hr.pay TO ann; GRANT bob TO ann WITH ADMIN OPTION").await;
     ann.run(&format!("BEGIN; {insert}; CREATE TABLE hr.t (a int); REVOKE bob FROM ann")).await;

@@ -202,6 +202,7 @@ async fn no_handover_gives_a_materialized_view_other_rows() {
         ("asking", to_peer),
         ("open WHERE person = me()", to_peer),
         ("open WHERE pg_has_role(person, 'USAGE')", to_peer),
+        ("open WHERE person IN (SELECT role_name FROM information_schema.enabled_roles)", to_peer),
         ("of_few()", to_exempt),
         ("calling", to_exempt),
         ("calling", "ALTER TABLE few OWNER TO old"),

@@ -90,7 +90,11 @@ impl Reach {
         let (mut unvisited, mut seen) = (vec![view.clone()], BTreeSet::new());
         while let Some(text) = unvisited.pop() {
             interrupt::poll();
-            if sql::asks_for_role(&text.sql) {
+            // These show what the role may use.
+            let goes_by_role = |it: &ViewSource| {
+                it.name.schema == "information_schema" || it.name.is_system() && it.name.name == "pg_sequences"
+            };
+            if sql::asks_for_role(&text.sql) || text.sources.iter().any(goes_by_role) {
                 reach.asking_for_role = Some(format!("The query of {}", text.name));
             }
             let reads_as_owner = text.name == view.name || text.is_function();

@@ -25,6 +25,7 @@ pub struct Savepoints(Vec<(String, Savepoint, Option<Held>)>);
 #[derive(Clone)]
 pub struct Savepoint {
     pub transaction: Mark,
+    pub relied: usize,
     pub cursors: u64,
     pub settings: Settings,
     pub on_commit: Settings,

@@ -18,7 +18,11 @@ pub const VIEW: &str = "audit";
 /// The kind of the statements that are on the disk before they commit.
 pub const RIGHTS: &str = "rights";
 
-/// The most text in one row.
+/// The folder for what follows the first row of a long change of rights, so that a few of those displace no other's.
+pub const REST_OF_RIGHTS: &str = "rights-continued";
+
+/// The most text in a statement's first row, and in each further one.
+const FIRST_PIECE_BYTES: usize = 1 << 10;
 const PIECE_BYTES: usize = 16 << 10;
 
 /// It is stored under its fields' names, so those stay.
@@ -47,7 +51,7 @@ impl Event {
     ];
 
     /// Each has its own room, so that no flood of one kind displaces another. Anybody can cause those of the last.
-    pub const FOLDERS: [&str; 4] = ["login", RIGHTS, "definition", "refused"];
+    pub const FOLDERS: [&str; 5] = ["login", RIGHTS, REST_OF_RIGHTS, "definition", "refused"];
 
     pub fn of_login(user: &str, from: IpAddr, error: Option<&Error>) -> Self {
         let (address, error) = (Some(from.to_string()), error.map(|it| it.state.as_str().into()));
@@ -70,7 +74,8 @@ impl Event {
         }
         while !rest.is_empty() {
             let piece;
-            (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+            let most_bytes = if texts.is_empty() { FIRST_PIECE_BYTES } else { PIECE_BYTES };
+            (piece, rest) = rest.split_at(rest.floor_char_boundary(most_bytes));
             texts.push(piece.into());
         }
         let event = |(text, at_micros)| Self {
@@ -86,7 +91,9 @@ impl Event {
 
     /// Its place in `FOLDERS`.
     pub fn folder(&self) -> usize {
-        let own = Self::FOLDERS.iter().position(|&name| name == self.kind && self.error.is_none());
+        let is_rest = self.kind == RIGHTS && self.text.as_ref().is_some_and(|it| it.len() > FIRST_PIECE_BYTES);
+        let wanted = if is_rest { REST_OF_RIGHTS } else { &self.kind };
+        let own = Self::FOLDERS.iter().position(|&name| name == wanted && self.error.is_none());
         own.unwrap_or(Self::FOLDERS.len() - 1)
     }
 

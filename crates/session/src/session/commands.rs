@@ -107,7 +107,8 @@ impl Session {
                 let (transaction, cursors) = (self.transaction.work.mark(), self.cursors.mark());
                 let on_commit = self.settings_at_end.as_ref().map_or(&self.settings, |at_end| &at_end.on_commit);
                 let (settings, on_commit) = (self.settings.clone(), on_commit.clone());
-                savepoints.add(name, Savepoint { transaction, cursors, settings, on_commit }, &self.memory)?;
+                let relied = self.transaction.relied.mark();
+                savepoints.add(name, Savepoint { transaction, relied, cursors, settings, on_commit }, &self.memory)?;
                 "SAVEPOINT"
             }
             SessionCommand::Release(name) => {
@@ -123,6 +124,7 @@ impl Session {
                 };
                 let savepoint = savepoints.go_back(name)?;
                 self.transaction.work.go_back(savepoint.transaction);
+                self.transaction.relied.go_back(savepoint.relied);
                 self.cursors.close_since(savepoint.cursors);
                 (self.settings, *failed) = (savepoint.settings, false);
                 if let Some(at_end) = &mut self.settings_at_end {

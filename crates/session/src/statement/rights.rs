@@ -57,7 +57,7 @@ impl Request {
         transaction: &mut UserTransaction,
         (identity @ Identity { actor, .. }, view): (&Identity, &View),
         parsed: &Parsed,
-        Bound { statement, needs, .. }: &Bound,
+        bound @ Bound { statement, needs, .. }: &Bound,
     ) -> Result<()> {
         let relied_on = match statement {
             Statement::User(_) | Statement::Acl { .. } | Statement::Export { .. } => Right::Admin,
@@ -69,7 +69,7 @@ impl Request {
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
         access::check(needs, actor, view.snapshot.roles())?;
         if parsed.writes() {
-            transaction.relied.add(needs, identity, self.engine.catalog().latest().roles());
+            transaction.relied.add(bound, identity, self.engine.catalog().latest().roles());
         }
         let is_blind = |need: &Need| {
             let to_read = || [Need { privileges: Some(Privileges::SELECT), extent: Extent::Whole, ..need.clone() }];

@@ -16,7 +16,7 @@ use timeouts::Deadline;
 use tokio::sync::Notify;
 
 use super::{GATHER_FOR, add_line, newest_file};
-use crate::audit::{Event, RIGHTS};
+use crate::audit::{Event, REST_OF_RIGHTS, RIGHTS};
 
 /// With this much unwritten in its folder, a statement waits for the disk. Logins and refusals cannot, and are dropped.
 const WAITING_BYTES: usize = 256 << 10;
@@ -107,8 +107,9 @@ impl AuditLog {
 
     /// Only a change of rights fails for want of the record. A table must be droppable on a disk that has no room.
     pub async fn make_room(self: &Arc<Self>, kind: &str) -> Result<()> {
-        let at = Event { kind: kind.into(), ..Event::default() }.folder();
-        if self.waiting.lock()[at].bytes() < WAITING_BYTES {
+        let own =
+            Event::FOLDERS.iter().enumerate().filter(|&(_, &it)| it == kind || (kind, it) == (RIGHTS, REST_OF_RIGHTS));
+        if own.map(|(at, _)| self.waiting.lock()[at].bytes()).sum::<usize>() < WAITING_BYTES {
             return Ok(());
         }
         if kind == RIGHTS {
@@ -120,7 +121,7 @@ impl AuditLog {
 
     pub async fn save_rights(self: &Arc<Self>) -> Result<()> {
         let late = || Error::new(SqlState::IO_ERROR, "this node's disk does not answer");
-        let saved = Deadline::current().wait_for(self.write(|folder| folder == RIGHTS)).await;
+        let saved = Deadline::current().wait_for(self.write(|folder| [RIGHTS, REST_OF_RIGHTS].contains(&folder))).await;
         saved.ok_or_else(late).flatten().map_err(|error| {
             Error::new(error.state, "rights cannot be changed, because the audit record cannot be written")
                 .with_detail(error.message.clone())
