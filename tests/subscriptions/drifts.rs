@@ -164,11 +164,11 @@ async fn a_truncate_that_names_every_partition_is_noticed() {
 #[ignore = "needs PostgreSQL 15"]
 async fn a_partition_that_came_and_went_between_two_looks_is_noticed() {
     let changes = ["CREATE TABLE t3 PARTITION OF t DEFAULT; INSERT INTO t VALUES (20)", "DROP TABLE t3"];
-    let held = stops_or_agrees(&following().await, &changes).await;
-    known_bug::shows(
-        "a subscription notices a partition that was made, filled and dropped while it was disabled",
-        held,
-    );
+    let pair = following().await;
+    assert!(stops_or_agrees(&pair, &changes).await);
+    pair.skip(&pair.stops_with("was detached or dropped").await).await;
+    pair.agree_on("SELECT * FROM marks").await;
+    assert_eq!(pair.ours.row("SELECT count(*) FROM t").await, "20");
 }
 
 #[tokio::test]

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{
     Snapshot,
-    subscription::{Baseline, SeenColumn, SeenPart, SubscribedTable},
+    subscription::{Baseline, Lsn, SeenColumn, SeenPart, SubscribedTable},
 };
 use model::{Error, Result, SqlState, TableId};
 
@@ -150,6 +150,14 @@ async fn of_columns(
     Ok(drifts)
 }
 
+/// For a partition that a transaction has written to which `look` has seen. If it is gone, it may never have been in a baseline.
+pub fn of_written_partition(known: &SubscribedTable, partition: u32, commit: Lsn, look: &Look) -> Option<Drift> {
+    let is_gone = look.tables.get(&known.oid)?.parts.iter().all(|part| part.seen.oid != partition);
+    let message = format!("a partition of the source's table \"{}\" was detached or dropped", known.name);
+    (is_gone && commit >= known.baseline.as_ref()?.since && !look.leaves_out_truncates)
+        .then(|| Drift::lasting(known.oid, message, None))
+}
+
 /// Finds a name that stands for another table than before, on one side only.
 fn of_names(known: &SubscribedTable, local: Option<TableId>, look: &Look, ours: &Snapshot) -> Result<Option<Drift>> {
     let Some(named) = relations::local_id(ours, &known.name)?.filter(|_| local.is_some()) else { return Ok(None) };
@@ -166,16 +174,16 @@ fn of_names(known: &SubscribedTable, local: Option<TableId>, look: &Look, ours: 
 }
 
 /// For a table whose rows are in `local`. It remembers the followed columns that are gone, in case their names come back.
-pub fn baseline(known: &SubscribedTable, now: Option<&Seen>, local: Option<TableId>) -> Box<Baseline> {
-    let Some(now) = now else { return Box::new(Baseline { local, ..Baseline::default() }) };
+pub fn baseline(known: &SubscribedTable, now: Option<&Seen>, local: Option<TableId>, since: Lsn) -> Box<Baseline> {
+    let Some(now) = now else { return Box::new(Baseline { local, since, ..Baseline::default() }) };
     let mut gone = BTreeSet::from_iter(known.columns.iter().map(|it| &it.name));
     now.columns.iter().for_each(|(it, _)| _ = gone.remove(&it.column.name));
     let remembered = known.baseline.iter().flat_map(|it| &it.columns).filter(|it| gone.contains(&it.column.name));
     let columns = remembered.chain(now.columns.iter().map(|(it, _)| it)).cloned().collect();
-    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|it| it.seen).collect(), divergence: None })
+    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|it| it.seen).collect(), since, divergence: None })
 }
 
 /// For a table whose rows are right as of `look`, in ours of its name.
 pub fn first_baseline(table: &SubscribedTable, look: &Look, ours: &Snapshot) -> Result<Box<Baseline>> {
-    Ok(baseline(table, look.tables.get(&table.oid), relations::local_id(ours, &table.name)?))
+    Ok(baseline(table, look.tables.get(&table.oid), relations::local_id(ours, &table.name)?, look.end))
 }

@@ -3,6 +3,8 @@
 use model::{FullName, TableId};
 use serde::{Deserialize, Serialize};
 
+use super::Lsn;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "StoredSubscribedTable", into = "StoredSubscribedTable")]
 pub struct SubscribedTable {
@@ -30,6 +32,8 @@ pub struct Baseline {
     pub columns: Vec<SeenColumn>,
     /// The table itself, and all of its partitions.
     pub parts: Vec<SeenPart>,
+    /// The end of the source's log when the rows were copied, or last accepted as they are.
+    pub since: Lsn,
     /// Why our rows can no longer be trusted to be the source's.
     pub divergence: Option<String>,
 }

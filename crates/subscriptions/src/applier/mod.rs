@@ -123,7 +123,7 @@ impl Applier {
         control.check_slot(&subscription, slot, position).await?;
         let address = Address::opened(&subscription.source)?;
         let mut watch = Watch::new(Connection::open_for_sql(&address, subscription.id, &self.account).await?);
-        let mut stop = self.look(&mut watch).await?.or(suspected);
+        let mut stop = suspected.or(self.look(&mut watch).await?);
         if let Some(Stop { drift, .. }) = stop.take_if(|stop| stop.end <= position) {
             return Err(self.halt(drift).await);
         }

@@ -56,6 +56,7 @@ struct Reading {
     replay: Option<Option<Witness>>,
     /// The start of the commit record of the transaction that is being read.
     within: Option<Lsn>,
+    xid: u32,
     /// The position after the last whole transaction, and the source's time at that.
     reached: (Lsn, Option<i64>),
     has_backlog: bool,
@@ -87,6 +88,7 @@ impl Applier {
             described: Described::default(),
             replay: Some(Some(self.witness).filter(|it| it.at == from && it.commit_micros.is_some())),
             within: None,
+            xid: 0,
             reached: (self.position, None),
             has_backlog: false,
             unseen: Vec::new(),
@@ -255,6 +257,7 @@ impl Applier {
             self.write_early(reading).await?;
         }
         (reading.within, self.taken, self.witness) = (Some(at), (self.taken.0 + 1, at), witness);
+        reading.xid = xid;
         reading.first_change.get_or_insert_with(Instant::now);
         reading.unseen.extend((reading.stop.is_none() && !reading.watch.look.has_seen(xid)).then_some(xid));
         Ok(())
@@ -274,8 +277,11 @@ impl Applier {
                 }
             }
             (Message::Row(oid, change), Some(commit)) => {
-                reading.described.note_change(Some(oid));
+                let partition = reading.described.note_change(Some(oid));
                 if let Some(taken) = self.taken_table(reading, oid, commit)? {
+                    if let Some(partition) = partition.filter(|_| reading.watch.look.has_seen(reading.xid)) {
+                        self.check_partition((oid, partition), commit, &reading.watch.look)?;
+                    }
                     let (relation, identity) = (&taken.relation, taken.identities.of(&taken.relation, &change)?);
                     if !reading.round.can_take(relation, identity, &change) {
                         self.write_early(reading).await?;

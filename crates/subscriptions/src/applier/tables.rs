@@ -7,7 +7,7 @@ use model::{Error, Result, SqlState};
 
 use super::{Applier, watch::Stop};
 use crate::{
-    drift::Drift,
+    drift::{self, Drift},
     identity::{Identities, Partitions},
     relations,
     source::{Look, pgoutput::Relation},
@@ -51,14 +51,15 @@ impl Described {
     }
 
     /// For each change: with its table, unless it is a TRUNCATE. A description of another table just before is that of the row's
-    /// partition.
-    pub fn note_change(&mut self, oid: Option<u32>) {
-        let Some((latest, oid)) = self.latest.take().zip(oid).filter(|(latest, oid)| latest != oid) else { return };
+    /// partition, whose oid it gives.
+    pub fn note_change(&mut self, oid: Option<u32>) -> Option<u32> {
+        let (latest, oid) = self.latest.take().zip(oid).filter(|(latest, oid)| latest != oid)?;
         let partition = self.tables[&latest].relation.clone();
         if let Some(root) = self.tables.get_mut(&oid) {
             root.partitions.add(&root.relation, &partition);
             root.taken = None;
         }
+        Some(latest)
     }
 
     /// The source's keys or publications have changed.
@@ -68,6 +69,17 @@ impl Described {
 }
 
 impl Applier {
+    /// The next attempt halts before this transaction.
+    fn suspect(&mut self, drift: Drift, commit: Lsn) -> Error {
+        self.suspected.insert(Stop { drift, end: commit }).drift.error.clone()
+    }
+
+    pub(super) fn check_partition(&mut self, (oid, partition): (u32, u32), commit: Lsn, look: &Look) -> Result<()> {
+        let known = self.subscription.tables.iter().find(|table| table.oid == oid);
+        let drift = known.and_then(|known| drift::of_written_partition(known, partition, commit, look));
+        drift.map_or(Ok(()), |drift| Err(self.suspect(drift, commit)))
+    }
+
     /// None if the subscription does not follow the table.
     pub(super) fn take_table(
         &mut self,
@@ -89,9 +101,7 @@ impl Applier {
             _ => return Ok(None),
         };
         if let Err(message) = relations::check_order(known, relation) {
-            let drift = Drift::lasting(oid, message, None);
-            self.suspected = Some(Stop { drift: drift.clone(), end: commit });
-            return Err(drift.error);
+            return Err(self.suspect(Drift::lasting(oid, message, None), commit));
         }
         let (snapshot, local) =
             (self.node.coordinator.catalog.latest(), known.baseline.as_ref().and_then(|it| it.local));

@@ -112,7 +112,8 @@ impl Applier {
                 (table.name, local) = (now.map_or(&table.name, |now| &now.name).clone(), None);
             }
             let local = if local.is_some() { local } else { relations::local_id(&ours, &table.name)? };
-            let baseline = Some(drift::baseline(table, now, local));
+            let since = table.baseline.as_ref().filter(|_| !has_drifted).map_or(watch.look.end, |it| it.since);
+            let baseline = Some(drift::baseline(table, now, local, since));
             self.has_changed_tables |= has_drifted || table.baseline != baseline && self.keeps_baselines;
             table.baseline = baseline;
         }
