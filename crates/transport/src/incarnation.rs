@@ -124,15 +124,16 @@ impl Incarnations {
 
 impl TransportNode {
     fn fence(&self, node: NodeId, incarnation: Incarnation) {
-        {
+        let has_restarted = {
             let mut latest = self.incarnations.latest.lock();
             let latest = latest.entry(node).or_default();
             if incarnation <= *latest {
                 return;
             }
-            if std::mem::replace(latest, incarnation) != Incarnation::default() {
-                self.incarnations.restarted.lock().insert(node, Instant::now());
-            }
+            std::mem::replace(latest, incarnation) != Incarnation::default()
+        };
+        if has_restarted {
+            self.incarnations.restarted.lock().insert(node, Instant::now());
         }
         let is_earlier = |other: Option<Incarnation>| other.is_some_and(|other| other < incarnation);
         if node == self.me() && is_earlier(*self.incarnations.own.borrow()) {
@@ -143,6 +144,10 @@ impl TransportNode {
             let peer = connection.state.lock().ends.peer;
             if is_earlier(peer) {
                 connection.fail(REPLACED);
+            } else if peer.is_none() && has_restarted && node != self.me() {
+                // A process that has only listened on it has not named itself. A ping makes it do so, or draws a reset if it
+                // has gone with its machine's power. Otherwise the next statement would get that reset, and blame the new one.
+                connection.send_control(&mut connection.state.lock(), Frame::empty(Kind::Ping, 0));
             }
         }
     }

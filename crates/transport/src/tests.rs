@@ -229,6 +229,33 @@ async fn unsent_one_way_messages_are_capped_and_a_note_passes_them() {
     }
 }
 
+struct Losses(mpsc::Sender<NodeId>);
+
+impl OneWayHandler for Losses {
+    fn receive(&self, _: NodeId, _: Bytes) {}
+
+    fn lost(&self, peer: NodeId, _: &Error) {
+        self.0.try_send(peer).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_connection_on_which_a_process_only_listened_ends_when_that_is_replaced() {
+    let (a, b) = pair();
+    let ((lengths, mut received), (losses, mut lost)) = (mpsc::channel(8), mpsc::channel(8));
+    let handlers: [Arc<dyn OneWayHandler>; 2] = [Arc::new(Losses(losses)), Arc::new(Lengths(lengths))];
+    a.serve_one_way(Arc::downgrade(&handlers[0]));
+    b.serve_one_way(Arc::downgrade(&handlers[1]));
+    a.incarnate();
+    let first = b.incarnate();
+    a.fence(B, first);
+    a.link(B).note("note".into()).unwrap();
+    assert_eq!(received.recv().await, Some(4));
+
+    a.fence(B, model::Incarnation { number: first.number + 1, ..first });
+    assert_eq!(timeout(Duration::from_secs(20), lost.recv()).await, Ok(Some(B)));
+}
+
 /// As on a crowded link, where TCP backs off: one connection carries nothing for longer than a dead peer is given.
 #[tokio::test]
 async fn a_stalled_connection_to_a_living_peer_is_waited_for() {
