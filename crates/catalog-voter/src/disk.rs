@@ -101,6 +101,11 @@ impl Disk {
         *self.latest_vote.lock() == Some(leader)
     }
 
+    /// Whether this voter has cast a later vote than this leader's, so that Raft turns the leader away.
+    pub fn has_deposed(&self, leader: Vote) -> bool {
+        self.latest_vote.lock().is_some_and(|latest| leader.leader_id < latest.leader_id)
+    }
+
     pub fn set_voters(&self, voters: &openraft::Membership<model::NodeId, openraft::EmptyNode>) {
         self.log_file.is_alone.store(voters.get_joint_config().iter().any(|voters| voters.len() == 1), SeqCst);
     }

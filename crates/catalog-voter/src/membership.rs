@@ -418,8 +418,11 @@ impl Membership {
                     Err(not_ready())
                 }
             },
-            Message::Append(request) => {
+            Message::Append(mut request) => {
                 let voter = self.called_by(node, from, request.vote).await?;
+                // Raft notes this even of a request that it turns away, and would pass it on as the next leader. If it is of
+                // another history, every sound follower would then find itself contradicted.
+                request.leader_commit.take_if(|_| voter.machine.disk.has_deposed(request.vote));
                 if voter.is_contradicted_by(&request) {
                     return Err(node.halt(other_history(voter.machine.applied().borrow().mark())));
                 }
@@ -476,7 +479,7 @@ impl Membership {
         let voter = self.voter().ok_or_else(not_ready)?;
         voter.succession.note_call(vote);
         // Raft turns a deposed leader away. If that one has another history, it is the one that must stop.
-        if vote.leader_id < voter.raft.metrics().borrow_watched().vote.leader_id {
+        if voter.machine.disk.has_deposed(vote) {
             return Ok(voter);
         }
         // Raft tells entries apart by term and index, which two histories may share.

@@ -297,6 +297,35 @@ fn a_voter_with_another_history_stops_and_keeps_its_log() {
     });
 }
 
+/// The voter that was written off still leads when it comes back, and tells the others how far it has committed. Their
+/// disks are slow, so their next leader sends heartbeats before it has committed anything itself.
+#[test]
+fn a_deposed_leader_with_another_history_ends_no_sound_voter() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 3);
+        cluster.may_halt = true;
+        let old = [2, 3].map(|machine| (machine, cluster.copy_disk(machine)));
+        (0..20).for_each(|number| create(&mut cluster, 1, &format!("forgotten{number}")));
+        cluster.isolate(&[1]);
+        for (machine, disk) in &old {
+            cluster.cut_power(*machine);
+            cluster.restore_disk(*machine, disk);
+            cluster.start(*machine);
+        }
+        cluster.run_for(SETTLE / 3);
+        cluster.write_off(2, 1);
+        cluster.await_all_up();
+        create(&mut cluster, 2, "later");
+        cluster.heal();
+        cluster.run_for(SETTLE / 30);
+        cluster.longest_disk_wait = Duration::from_millis(200);
+        cluster.run_for(SETTLE);
+        cluster.kill(1);
+        assert!([2, 3].iter().all(|&sound| cluster.exits(sound).is_empty()), "a sound voter has ended");
+        all_have(&mut cluster, "later");
+    });
+}
+
 /// All voters go back to before a table was made. The node without a vote still has files of it.
 #[test]
 fn a_node_sweeps_no_files_by_a_catalog_that_was_rolled_back() {
