@@ -7,6 +7,7 @@
 **Cause.** Each dropped table keeps a copy of the sequence, and nothing marked the copies that a return had outdated.
 
 **Fix.** Each drop of a sequence renews every kept copy of it. Taking the greatest count at the `UNDROP` would have missed a second drop with `PURGE`, which leaves no copy of its own.
+A second test then dropped the one table and brought back the other in a single transaction, before any copy was renewed. That is refused, as is the `UNDROP` of a table that the same transaction has dropped.
 
 **Test.** `a_sequence_that_two_dropped_tables_keep_comes_back_where_it_last_was` in tests/undrop.
 

@@ -7,6 +7,7 @@
 **Cause.** Only an owned sequence was given a free name and the table's schema. A partition's name was taken from before the commit.
 
 **Fix.** Any sequence gets a free name, and one without its schema stays away with its default. A partition keeps the name that it had at the drop.
+That alone gave two partitions one name, if one had taken over the other's in the dropping transaction, as a second test showed. They then keep the names from before it.
 
 **Test.** `what_a_table_drew_from_or_once_called_its_partitions_does_not_keep_it_away` in tests/undrop.
 

@@ -242,6 +242,7 @@ async fn a_sequence_that_two_dropped_tables_keep_comes_back_where_it_last_was() 
         run_each(&client, "CREATE TABLE a (id int); CREATE SEQUENCE s; ALTER SEQUENCE s OWNED BY a.id").await;
         run_each(&client, "CREATE TABLE b (id int DEFAULT nextval('s')); DROP TABLE a, b; UNDROP TABLE a").await;
         let last: i64 = client.row("SELECT setval('s', 5000)").await.parse().unwrap();
+        assert_eq!(client.state(&format!("{second_drop}; UNDROP TABLE b")).await, "0A000");
         run_each(&client, &format!("{second_drop}; UNDROP TABLE b; INSERT INTO b DEFAULT VALUES")).await;
         assert_eq!(client.row(&format!("SELECT id > {last} FROM b")).await, "t", "{second_drop}");
     }
@@ -272,4 +273,9 @@ async fn what_a_table_drew_from_or_once_called_its_partitions_does_not_keep_it_a
     client.run(swap).await;
     client.run("UNDROP TABLE old").await;
     assert_eq!([client.row("TABLE old1").await, client.row("TABLE p1").await], ["p", "n"]);
+
+    client.run("CREATE TABLE p2 PARTITION OF p FOR VALUES IN ('two'); INSERT INTO p VALUES ('two')").await;
+    client.run("DROP TABLE p1; ALTER TABLE p2 RENAME TO p1; DROP TABLE p").await;
+    client.run("UNDROP TABLE p").await;
+    assert_eq!([client.row("TABLE p1").await, client.row("TABLE p2").await], ["n", "two"]);
 }

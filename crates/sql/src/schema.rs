@@ -155,6 +155,11 @@ pub trait Schema {
         None
     }
 
+    /// Whether other transactions see this table or sequence, whatever the statement's own has done to it.
+    fn is_committed(&self, _origin: TableId) -> bool {
+        false
+    }
+
     /// Whether the statement's transaction has dropped a table or a partition under this name.
     fn has_dropped(&self, _name: &FullName) -> bool {
         false

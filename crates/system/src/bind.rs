@@ -268,6 +268,10 @@ impl Schema for Visible<'_> {
         self.facts.view.snapshot.past_notes(state)
     }
 
+    fn is_committed(&self, origin: TableId) -> bool {
+        self.authority.latest.table_by_origin(origin).is_some()
+    }
+
     fn has_dropped(&self, name: &FullName) -> bool {
         self.facts.view.snapshot.has_dropped(name)
     }

@@ -257,10 +257,16 @@ fn complete(
     disowned.iter().for_each(|&it| disown(&mut table.properties.acl, it));
     let mut notes = PastNotes::default();
     let parent = kept.properties.partitioned.as_ref().map(|_| Reference::Id(kept.origin));
+    let mut committed_names = Vec::new();
     for name in before.referring(&parent.into_iter().collect())? {
         if let Some(view) = before.view(&name)?.filter(|view| view.parent() == Some(kept.origin)) {
             notes.partitions.push(kept_partition(&view, &kept, view.id.and_then(|id| gone.get(&id).copied())));
+            committed_names.push(name);
         }
+    }
+    // One may have taken the name of another that was dropped first.
+    if BTreeSet::from_iter(notes.partitions.iter().map(|it| &it.name)).len() < notes.partitions.len() {
+        notes.partitions.iter_mut().zip(committed_names).for_each(|(partition, name)| partition.name = name);
     }
     let drawn_from = kept.properties.drawn_from.values().map(|sequence| &sequence.origin);
     for &origin in BTreeSet::from_iter(drawn_from.chain(kept.properties.owned_sequences.keys())) {

@@ -107,6 +107,11 @@ impl DefinitionBinder<'_, '_> {
         let mut sequences = notes.sequences.clone();
         // Another table that drew from it may have brought it back.
         sequences.retain(|(sequence, _)| self.schema.table_by_origin(sequence.origin).is_none());
+        // Its kept copy is renewed only when that drop commits.
+        if sequences.iter().any(|(sequence, _)| self.schema.is_committed(sequence.origin)) {
+            return Err(Error::unsupported("bringing back a sequence that has changed since the transaction began")
+                .with_hint("Roll back, or commit first."));
+        }
         let is_owned = |sequence: &Table| kept.properties.owned_sequences.contains_key(&sequence.origin);
         sequences.retain(|(sequence, _)| is_owned(sequence) || self.resolver().check_schema(&sequence.schema).is_ok());
         for (sequence, _) in &mut sequences {
