@@ -6,7 +6,7 @@
 
 **Cause.** A loser tried again after a random pause of at most half a second, however many competed. Nearly all work was lost, and age counted for nothing.
 
-**Fix.** From its second loss on, a small write waits in its node's line for the table. The head tries without pause, and holds up the others for at most a second. A first version sent an overtaken head to the back, which doubled the longest wait.
+**Fix.** From its second loss on, a small write waits in its node's line for the table. The head tries without pause, and holds up the others for at most a second. A first version sent an overtaken head to the back, and the longest wait was 39 seconds. Now it is 20, at 32 commits a second and with no error, on a barely optimised build and three cores. An optimised build was not measured.
 
 **Test.** `upserts_of_one_hot_key_need_few_tries_however_many_they_are` in the simulation.
 

@@ -59,9 +59,10 @@ fn an_open_transaction_reads_replicas_that_were_made_after_a_split() {
 #[test]
 fn a_replica_that_is_ready_has_the_files_of_an_open_transaction() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found_without_history(seed, root, 6);
+        let mut cluster = Cluster::found_without_history(seed, root, 9);
         cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 1000) n").unwrap();
         let (holders, sum) = (holders_of_a_shard(&mut cluster), "SELECT sum(n) FROM t");
+        assert_eq!(holders.len(), 3);
         let client = *cluster.machines_but(&holders).last().unwrap();
         cluster.holds_commits.send_replace(true);
         let reply = cluster.submit(client, &format!("BEGIN; {sum}; {PAUSE}; {sum}"));
