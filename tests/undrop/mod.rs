@@ -278,4 +278,7 @@ async fn what_a_table_drew_from_or_once_called_its_partitions_does_not_keep_it_a
     client.run("DROP TABLE p1; ALTER TABLE p2 RENAME TO p1; DROP TABLE p").await;
     client.run("UNDROP TABLE p").await;
     assert_eq!([client.row("TABLE p1").await, client.row("TABLE p2").await], ["n", "two"]);
+    client.run("DROP TABLE p1; ALTER TABLE p RENAME TO p1; DROP TABLE p1").await;
+    client.run("UNDROP TABLE p1").await;
+    assert_eq!(client.row("TABLE p1_part").await, "n");
 }

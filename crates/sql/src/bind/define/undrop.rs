@@ -145,8 +145,13 @@ impl DefinitionBinder<'_, '_> {
 
     fn partition_of_dropped(&self, parent: &Table, kept: &KeptPartition) -> Result<Arc<View>> {
         interrupt::poll();
-        self.check_place(&kept.name)?;
         let mut kept = kept.clone();
+        // The parent may have taken its name in the transaction that dropped both.
+        if parent.is_called(&kept.name) {
+            let is_taken = |name: &str| self.is_occupied(&FullName::new(&parent.schema, name));
+            kept.name.name = free_name(&parent.name, "", "part", is_taken);
+        }
+        self.check_place(&kept.name)?;
         self.drop_missing_roles(&mut kept.properties, only_owner_of(parent));
         view_like(parent, kept)
     }
