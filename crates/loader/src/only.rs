@@ -65,7 +65,7 @@ pub async fn leave_out_schemas_in_use(
     let mut notes = Vec::new();
     for saved in manifest.rights.iter().flat_map(|it| &it.objects) {
         let Some(schema) = saved.schema().filter(|it| in_use.contains(it.as_str())) else { continue };
-        let sql = format!("SELECT * FROM shardline.definition_of({}, 'schema rights')", literal(&schema));
+        let sql = format!("SELECT * FROM shardline.definition_of({}, 'schema rights')", literal(&sql::quote(&schema)));
         let now = connection.value(&sql).await?;
         if now.is_empty() {
             in_use.remove(schema.as_str());
