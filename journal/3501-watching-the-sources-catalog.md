@@ -57,3 +57,8 @@ Baselines that are not stored yet now outlive an attempt, and are stored as soon
 - A TRUNCATE that names every partition of a published root. It looks like the TRUNCATE of the root that is still to come in the stream.
 - A `USING` that comes with a new type is left to the admin, who must give the same one here.
 - Changes of the publication itself, which are the admin's choice.
+
+## The random histories
+
+The last build ran 480 without a difference, of which 99 kept PostgreSQL's subscriber as their oracle to the end. The others were compared with the source alone from the step at which that had failed. The aim was 2,000.
+Earlier builds ran about 1,900, and showed the misses that are told above: the transaction that was not visible yet, the updated rows, and two forms of the crash.
