@@ -79,6 +79,14 @@ const OPEN: &[(&str, &str)] = &[
         "SELECT extract(year FROM t) FROM unnest(ARRAY[date 'infinity']) t",
         "Infinity",
     ),
+    ("CREATE FUNCTION int8(t text) RETURNS bigint RETURN 7; SELECT int8('1'::text)", "7"),
+    (r#"CREATE FUNCTION "substring"(a int, b int) RETURNS int RETURN a + b; SELECT substring(3, 4)"#, "7"),
+    (
+        "CREATE TABLE texts AS VALUES (1, '2'), (2, 'x'); CREATE TABLE wanted AS VALUES (1);
+        CREATE FUNCTION part(n int) RETURNS bigint STABLE RETURN (SELECT sum(6 * column1 / n) FROM wanted);
+        SELECT a + b FROM (SELECT column1, part(column2::int) a, part(column2::int + 1) b FROM texts) t JOIN wanted USING (column1)",
+        "5",
+    ),
 ];
 
 #[tokio::test]

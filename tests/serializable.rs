@@ -87,6 +87,21 @@ async fn a_writer_fails_if_a_definition_that_it_has_read_has_changed() {
         ("SELECT to_regclass('s.new')", new_table, true),
         (tables, "CREATE TEMP TABLE own AS SELECT 1; INSERT INTO s.t VALUES (1); DELETE FROM s.t", false),
         (tables, "TRUNCATE s.t", false),
+        ("SELECT current_setting('timezone')", new_table, false),
+        ("SET LOCAL search_path = public, s; TABLE t", "CREATE VIEW public.t AS SELECT 2 AS k", true),
+        ("SET LOCAL search_path = s, public; TABLE t", new_table, false),
+        (
+            "SET LOCAL search_path = s; SELECT upper('a')",
+            "CREATE FUNCTION s.upper(a varchar) RETURNS int RETURN 1",
+            true,
+        ),
+        (
+            "SET LOCAL search_path = s; SELECT upper('a')",
+            "CREATE FUNCTION s.lower(a varchar) RETURNS int RETURN 1",
+            false,
+        ),
+        ("DROP TABLE IF EXISTS s.new", new_table, true),
+        ("CREATE TABLE IF NOT EXISTS s.t (k int)", "DROP TABLE s.t", true),
     ];
     for (read, meanwhile, fails) in cases {
         one.run(make).await;
@@ -101,6 +116,18 @@ async fn a_writer_fails_if_a_definition_that_it_has_read_has_changed() {
     assert_eq!(one.state("COMMIT").await, "40001");
     one.run(&format!("{SERIALIZABLE}; TABLE shardline.tables")).await;
     assert_eq!(one.state("INSERT INTO s.log VALUES (1)").await, "0A000");
+}
+
+#[tokio::test]
+async fn for_update_ignores_definitions_that_it_has_not_read() {
+    let cluster = Cluster::start(1).await;
+    let (one, other) = (cluster.connect(1).await, cluster.connect(1).await);
+    one.run("CREATE TABLE t AS SELECT 'a'::text AS v").await;
+    one.run("BEGIN; SELECT * FROM t FOR UPDATE; UPDATE t SET v = current_setting('timezone'); SAVEPOINT p").await;
+    assert_eq!(one.state("SELECT mistyped FROM t").await, "42703");
+    other.run("CREATE TABLE unrelated (k int)").await;
+    one.run("ROLLBACK TO p; COMMIT").await;
+    assert_eq!(other.row("SELECT v = current_setting('timezone') FROM t").await, "t");
 }
 
 #[tokio::test]

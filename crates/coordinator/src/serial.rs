@@ -19,9 +19,10 @@ pub struct Serial {
     pub has_locked_unless_alone: bool,
     /// The tables that its statements name, also through views, whether or not their plans then read them.
     named: BTreeSet<TableId>,
-    /// These three are as in `sql::Premises`.
+    /// These four are as in `sql::Premises`.
     views: BTreeSet<FullName>,
     has_read_definitions: bool,
+    rests_on_names: bool,
     has_read_unversioned: bool,
 }
 
@@ -31,6 +32,7 @@ impl Serial {
         self.named.extend(premises.tables);
         self.views.extend(premises.views.into_iter().filter(|name| !is_temporary(&name.schema)));
         self.has_read_definitions |= premises.reads_definitions;
+        self.rests_on_names |= premises.rests_on_names;
         self.has_read_unversioned |= premises.reads_unversioned;
         if is_writing && self.has_read_unversioned && self.is_asked_for == Some(true) {
             return Err(Error::unsupported(
@@ -44,7 +46,7 @@ impl Serial {
 
     /// A name that could not be resolved tells of the catalog too, and a savepoint lets the transaction go on.
     pub fn note_unbound(&mut self, error: &Error) {
-        self.has_read_definitions |= ["42", "3F"].iter().any(|class| error.state.as_str().starts_with(class));
+        self.rests_on_names |= ["42", "3F"].iter().any(|class| error.state.as_str().starts_with(class));
     }
 
     /// `snapshot` is without the transaction's own changes.
@@ -69,8 +71,11 @@ impl Serial {
             premises.push(Change::ExpectToDrop(table));
         }
         premises.extend(self.views.iter().map(|name| require(Premise::SameView(name.clone()))));
-        // An older cluster refuses this premise.
-        if self.has_read_definitions && (is_serializable || snapshot.cluster_version() >= ClusterVersion::V10) {
+        // An older cluster refuses this premise. Names do not count for FOR UPDATE, which any definition anywhere would fail.
+        let is_checkable = snapshot.cluster_version() >= ClusterVersion::V10;
+        if self.has_read_definitions && (is_serializable || is_checkable)
+            || self.rests_on_names && is_serializable && is_checkable
+        {
             premises.push(require(Premise::SameDefinitions));
         }
         premises

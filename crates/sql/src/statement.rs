@@ -475,10 +475,12 @@ pub struct Bound {
 pub struct Premises {
     /// Also those that it reads through views and functions.
     pub tables: Vec<model::TableId>,
-    /// The views and functions that have been written out in it.
+    /// The views and functions that have been written out in it, and the functions that would have been if they existed.
     pub views: Vec<FullName>,
     /// Whether it asks the catalog about definitions, which may be any.
     pub reads_definitions: bool,
+    /// Whether it depends on which names exist, as with IF EXISTS, or a table that is not in the first schema of the path.
+    pub rests_on_names: bool,
     /// Whether it reads files or a view in `shardline`, whose changes no commit could notice.
     pub reads_unversioned: bool,
     /// Whether it has a FOR UPDATE or a FOR SHARE.
@@ -486,10 +488,14 @@ pub struct Premises {
 }
 
 impl Premises {
-    pub fn add(&mut self, Self { tables, views, reads_definitions, reads_unversioned, locks_rows }: Self) {
+    pub fn add(
+        &mut self,
+        Self { tables, views, reads_definitions, rests_on_names, reads_unversioned, locks_rows }: Self,
+    ) {
         self.tables.extend(tables);
         self.views.extend(views);
         self.reads_definitions |= reads_definitions;
+        self.rests_on_names |= rests_on_names;
         self.reads_unversioned |= reads_unversioned;
         self.locks_rows |= locks_rows;
     }

@@ -249,22 +249,28 @@ macro_rules! fallible {
             let is_long = (false $(|| <$kind as Kind>::TYPE.physical().varies_in_length())*)
                 && call.has_long_values()
                 $(|| matches!(<$kind as Kind>::TYPE, model::Type::LongNumeric))*;
+            let (mut blanks, mut failure) = (0, None);
             for _row in 0..call.rows {
                 if is_long {
                     memory::check()?;
                 }
                 if false $(|| $arg.is_null(_row))* {
                     out.push_null();
+                    blanks += 1;
                     continue;
                 }
                 $(let $arg = $arg.get(_row);)*
                 #[allow(clippy::redundant_closure_call, reason = "the body may return early")]
                 if let Err(error) = (|| out.push($body))() {
+                    failure.get_or_insert_with(|| model::Error::clone(&error));
                     $crate::run::unless_lenient(error)?;
                     out.push_null();
+                    blanks += 1;
                 }
             }
-            Ok(out.finish())
+            // A lenient caller would take the function's own NULLs for failures too.
+            let result = out.finish();
+            failure.filter(|_| arrow::array::Array::logical_null_count(&result) > blanks).map_or(Ok(result), Err)
         })
         .returning(|_| <$out as Kind>::TYPE)
         .failing(|_| true)

@@ -6,7 +6,7 @@
 use expression::is_volatile;
 use itertools::Itertools;
 use model::{
-    Column, Expr, Function,
+    Column, Expr, Function, OnError,
     logical::{JoinKind, Logical},
 };
 
@@ -30,6 +30,40 @@ pub fn guard_columns(expr: Expr, input: &Logical) -> Expr {
         let first = guard_columns(args[0].clone(), input);
         Some(Expr::call(*function, [first].into_iter().chain(args[1..].iter().map(branch)).collect::<Vec<_>>(), *ty))
     })
+}
+
+/// Takes the computations off the top of a join's `side` that raise the errors of guards and arguments which were tried
+/// further down. They are to follow the join, so that a row which it drops raises none. The outermost comes first.
+pub fn take_postponed(side: &mut Logical, on: &Expr) -> Vec<Vec<(Column, Expr)>> {
+    let (mut depth, mut wanted, mut node) = (0, 0, &*side);
+    while let Logical::Map { input, exprs } = node
+        && !exprs.iter().any(|(column, expr)| is_volatile(expr) || on.columns().contains(column))
+    {
+        (depth, node) = (depth + 1, input);
+        if !exprs.iter().all(|it| is_movable(&it.1)) {
+            wanted = depth;
+        }
+    }
+    let mut taken = Vec::new();
+    if wanted > 0 && tries_ahead(node) {
+        while taken.len() < wanted
+            && let Logical::Map { input, exprs } = side
+        {
+            taken.push(std::mem::take(exprs));
+            *side = std::mem::replace(input, Logical::Input { columns: vec![] });
+        }
+    }
+    taken
+}
+
+fn tries_ahead(plan: &Logical) -> bool {
+    let mut tries = false;
+    if let Logical::Map { exprs, .. } = plan {
+        for (_, expr) in exprs {
+            expr.walk(&mut |part| tries |= matches!(part, Expr::Call { function: Function::Tried(OnError::Keep), .. }));
+        }
+    }
+    tries || plan.inputs().into_iter().any(tries_ahead)
 }
 
 /// The same value in terms of the columns that it is computed from, as far as `plan` still delivers those.

@@ -6,7 +6,11 @@ use model::{
     logical::{JoinKind, Logical},
 };
 
-use super::{barriers, branches::guard_columns, stored::Stored};
+use super::{
+    barriers,
+    branches::{guard_columns, take_postponed},
+    stored::Stored,
+};
 use crate::prepare::conditions::{
     checks_rows, implied, is_movable, is_not_null, is_worth_substituting, join_key, reads_only, rejects_nulls,
     restriction, split, substitute, without_row_checks,
@@ -28,7 +32,12 @@ pub fn normalize(node: Logical) -> Logical {
             map(normalize(*input), exprs)
         }
         Logical::Join { kind, left, right, on } => {
-            Join { kind, left: normalize(*left), right: normalize(*right), on: vec![] }.add(split(on), vec![])
+            let (mut left, mut right) = (normalize(*left), normalize(*right));
+            let mut postponed = if kind == JoinKind::Full { vec![] } else { take_postponed(&mut left, &on) };
+            if kind == JoinKind::Inner {
+                postponed.extend(take_postponed(&mut right, &on));
+            }
+            postponed.into_iter().rev().fold(Join { kind, left, right, on: vec![] }.add(split(on), vec![]), map)
         }
         Logical::Aggregate { input, keys, calls } => Logical::Aggregate { input: below(input), keys, calls },
         Logical::Window { input, window } => Logical::Window { input: below(input), window },

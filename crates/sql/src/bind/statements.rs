@@ -18,6 +18,7 @@ pub struct StatementBinder<'a> {
     pub queries: QueryBinder<'a>,
     /// Whether it is a write whose plan applies its table's row policies.
     heeds_policies: bool,
+    is_definition: bool,
 }
 
 impl<'a> StatementBinder<'a> {
@@ -31,7 +32,7 @@ impl<'a> StatementBinder<'a> {
     ) -> Result<(Statement, QueryBinder<'a>)> {
         let mut new = || {
             let mut queries = QueryBinder::new(schema, environment, parameters);
-            prepare(&mut queries).map(|()| Self { schema, queries, heeds_policies: false })
+            prepare(&mut queries).map(|()| Self { schema, queries, heeds_policies: false, is_definition: false })
         };
         let mut binder = new()?;
         let mut statement = binder.statement(syntax);
@@ -49,6 +50,10 @@ impl<'a> StatementBinder<'a> {
         binder.queries.check_populated()?;
         binder.queries.check_complete()?;
         binder.refuse_only(parsed)?;
+        // With IF EXISTS or IF NOT EXISTS, it may change nothing that a commit would check. To say so needlessly is safe.
+        if binder.is_definition && parsed.text().to_lowercase().contains("exists") {
+            binder.queries.resolver.rests_on_names.set(true);
+        }
         if let (Some(_), Statement::Query { query, .. }) = (parsed.part(), &statement) {
             binder.queries.need_for_part(query);
         }
@@ -93,7 +98,10 @@ impl<'a> StatementBinder<'a> {
             Syntax::Subscription(command) => Ok(Statement::Subscription(command.clone())),
             Syntax::User(command) => Ok(Statement::User(command.clone())),
             Syntax::Session(command) => Ok(Statement::Session(command.clone())),
-            _ => DefinitionBinder::new(&mut self.queries).statement(syntax),
+            _ => {
+                self.is_definition = true;
+                DefinitionBinder::new(&mut self.queries).statement(syntax)
+            }
         }
     }
 

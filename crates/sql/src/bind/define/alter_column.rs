@@ -141,6 +141,7 @@ impl DefinitionBinder<'_, '_> {
         new.columns[at].ty = ty;
         new.properties.in_c.remove(&at);
         if let Some(default) = new.properties.defaults.remove(&at) {
+            self.queries.draws.is_copy = true;
             self.set_default(new, at, &default).map_err(automatically(format!("default for column \"{name}\"")))?;
         }
         if let Some(sequence) = new.properties.sequences.get(&at) {

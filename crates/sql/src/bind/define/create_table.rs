@@ -177,6 +177,7 @@ impl DefinitionBinder<'_, '_> {
             }
         }
         for (name, check) in properties.checks.iter().filter(|_| including.constraints) {
+            self.queries.draws.is_copy = true;
             self.add_check(table, &CheckDefinition { name: Some(name.clone()), condition: check.condition.clone() })?;
         }
         for IndexHint { method, keys } in properties.indexes.values().filter(|_| including.indexes) {

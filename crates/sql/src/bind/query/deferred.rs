@@ -6,7 +6,10 @@
 use expression::marks::without_bodies;
 use model::{Column, Comparison, Expr, Function, Result, logical::Logical};
 
-use super::{QueryBinder, guards::Guarded};
+use super::{
+    QueryBinder,
+    guards::{Guarded, after, can_be_tried, null_where_it_fails},
+};
 use crate::{
     limits::MAX_INLINED_NODES,
     lower::{Question, Subquery, tree},
@@ -170,8 +173,8 @@ impl QueryBinder<'_> {
             Work::Once(expr) => return Ok(self.compute(plan, vec![expr])?[0].into()),
             Work::Set(_) => return Err(model::Error::unsupported("a set-returning function in this place")),
             Work::Call(arguments, body) => {
-                let subquery = self.with_arguments(plan, arguments, body)?;
-                return self.attach(plan, Work::Subquery(subquery), in_filter);
+                let (subquery, failing) = self.with_arguments(plan, arguments, body)?;
+                after(failing, self.attach(plan, Work::Subquery(subquery), in_filter)?)
             }
             Work::Subquery(subquery) => match self.instantiate(plan, &subquery)? {
                 (inner, Question::Value(column)) => self.builder.scalar(plan, inner, column)?,
@@ -182,16 +185,20 @@ impl QueryBinder<'_> {
         Ok(if tree::size(&value) > MAX_INLINED_NODES { self.builder.compute(plan, [value])[0].into() } else { value })
     }
 
-    /// The body of a `Work::Call`, over new columns of `plan` that hold its arguments.
+    /// The body of a `Work::Call`, over new columns of `plan` that hold its arguments. An argument is NULL there for a row
+    /// on which it fails. So those that can fail are given too, and the call's value must come `after` them.
     pub fn with_arguments(
         &mut self,
         plan: &mut Logical,
         arguments: Vec<(Column, Expr)>,
         mut body: Subquery,
-    ) -> Result<Subquery> {
+    ) -> Result<(Subquery, Vec<Expr>)> {
         let (parameters, values): (Vec<_>, Vec<_>) = arguments.into_iter().unzip();
-        tree::rename(&mut body.plan, &parameters.into_iter().zip(self.compute(plan, values)?).collect());
-        Ok(body)
+        let mut values = self.resolve_all(plan, values)?;
+        let columns = self.builder.compute(plan, values.iter().cloned().map(null_where_it_fails));
+        tree::rename(&mut body.plan, &parameters.into_iter().zip(columns).collect());
+        values.retain(can_be_tried);
+        Ok((body, values))
     }
 
     /// A copy of `subquery`, whose test no longer has placeholders.
@@ -206,13 +213,17 @@ impl QueryBinder<'_> {
 
     /// Columns of `plan` that hold `exprs`.
     pub fn compute(&mut self, plan: &mut Logical, exprs: Vec<Expr>) -> Result<Vec<Column>> {
+        let resolved = self.resolve_all(plan, exprs)?;
+        Ok(self.builder.compute(plan, resolved))
+    }
+
+    fn resolve_all(&mut self, plan: &mut Logical, exprs: Vec<Expr>) -> Result<Vec<Expr>> {
         self.attach_sets(plan, &exprs)?;
         let resolved = exprs.into_iter().map(|expr| {
             let expr = self.typed(expr)?;
             self.resolve(plan, expr)
         });
-        let resolved = resolved.collect::<Result<Vec<_>>>()?;
-        Ok(self.builder.compute(plan, resolved))
+        resolved.collect()
     }
 
     /// The rows of `plan` for which `condition` holds.

@@ -35,6 +35,8 @@ pub struct State {
     pub meant: Option<Found>,
     /// Whether that default, or a CHECK, is being defined.
     pub is_defining: bool,
+    /// Whether the next one that is defined has a text that was stored before.
+    pub is_copy: bool,
     pub used: Used,
 }
 
@@ -155,7 +157,8 @@ impl QueryBinder<'_> {
 
     /// Binds a default only to test it, and gives the sequence that it draws from, if any.
     pub fn without_drawing<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, Option<Found>)> {
-        let inner = State { meant: self.draws.meant.take(), is_defining: true, ..State::default() };
+        let (meant, is_copy) = (self.draws.meant.take(), std::mem::take(&mut self.draws.is_copy));
+        let inner = State { meant, is_copy, is_defining: true, ..State::default() };
         let outer = std::mem::replace(&mut self.draws, inner);
         let bound = bind(self);
         let State { mut pending, used: Used { recalled, drawn }, .. } = std::mem::replace(&mut self.draws, outer);

@@ -90,6 +90,13 @@ impl QueryBinder<'_> {
                 with_ordinality,
             } => {
                 let args = self.within(to_left.clone(), IN_FROM, |binder| binder.exprs(array_exprs))?;
+                let name = ast::ObjectName::from(vec![ast::Ident::new("unnest")]);
+                if self.has_namesake(&name)
+                    && !args.iter().all(|arg| arg.ty().is_array())
+                    && let Some(relation) = self.rows_of_sql_function(&name, args.clone(), *with_ordinality, alias)?
+                {
+                    return Ok(relation);
+                }
                 self.set_function("unnest", args, *with_ordinality, alias)
             }
             ast::TableFactor::Derived { alias: None, .. } => {

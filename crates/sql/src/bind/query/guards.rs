@@ -6,7 +6,7 @@
 
 use expression::{is_volatile, needs_guard};
 use itertools::Itertools;
-use model::{Column, Expr, Function, Result, logical::Logical};
+use model::{Column, Expr, Function, OnError, Result, Type, logical::Logical};
 
 use super::{QueryBinder, deferred::Work};
 use crate::lower::{Question, Subquery, tree};
@@ -35,9 +35,13 @@ impl QueryBinder<'_> {
         self.guard(plan, expr, &Guards { conditions: Vec::new(), are_exact: true, is_on_side: false })
     }
 
-    /// `condition` is evaluated for pairs of rows, of which `side` has one half.
-    pub fn guard_on_side(&mut self, side: &mut Logical, condition: &mut Expr) -> Result<()> {
-        self.guard(side, condition, &Guards { conditions: Vec::new(), are_exact: true, is_on_side: true })
+    /// `condition` is evaluated for pairs of rows, of which `side` has one half. It matters only where all `others` hold.
+    pub fn guard_on_side(&mut self, side: &mut Logical, condition: &mut Expr, others: &[Expr]) -> Result<()> {
+        let present = tree::delivered(side);
+        let is_own = |it: &&Expr| !it.columns().is_empty() && it.columns().iter().all(|it| present.contains(it));
+        let own = others.iter().filter(is_own).filter(|it| !is_volatile(it) && !self.draws_for(it));
+        let conditions = own.cloned().map(null_where_it_fails).collect();
+        self.guard(side, condition, &Guards { conditions, are_exact: true, is_on_side: true })
     }
 
     fn guard(&mut self, plan: &mut Logical, expr: &mut Expr, guards: &Guards) -> Result<()> {
@@ -94,7 +98,7 @@ impl QueryBinder<'_> {
         self.placeholders(expr).is_empty() && !needs_guard(expr) && !is_volatile(expr) && !self.draws_for(expr)
     }
 
-    /// An operand that decides whether others are reached, in a form that cannot fail. It may become a column for that.
+    /// An operand that decides whether others are reached, in a form that cannot fail. That may be a new column.
     fn as_guard(&mut self, plan: &mut Logical, operand: &mut Expr, guards: &Guards) -> Result<Option<Expr>> {
         if !self.is_harmless(operand) {
             let present = tree::delivered(plan);
@@ -103,14 +107,16 @@ impl QueryBinder<'_> {
             if !guards.are_exact || needs_pair || self.draws_for(operand) {
                 return Ok(None);
             }
-            let value = self.resolve_as_it_is(plan, operand.clone())?;
-            let value = tree::when(Expr::all(guards.conditions.clone()), value);
+            *operand = self.resolve_as_it_is(plan, operand.clone())?;
+            let value = tree::when(Expr::all(guards.conditions.clone()), null_where_it_fails(operand.clone()));
             let known = self.computed_guards.get(&value).filter(|&it| plan.columns().contains(it)).copied();
             let column = known.unwrap_or_else(|| self.builder.compute(plan, [value.clone()])[0]);
-            if !is_volatile(&value) {
+            if is_volatile(&value) {
+                *operand = column.into();
+            } else {
                 self.computed_guards.insert(value, column);
             }
-            *operand = column.into();
+            return Ok(Some(column.into()));
         }
         Ok(Some(operand.clone()))
     }
@@ -199,6 +205,7 @@ impl QueryBinder<'_> {
         }
         let (is_reached, is_all_at_hand) =
             (Expr::all(conditions.clone()), is_at_hand(&self.reads(&placeholder.into())));
+        let mut failing = Vec::new();
         let work = match work {
             Work::Once(operand) if !guards.is_on_side => {
                 let operand = self.with_draws_apart(&operand);
@@ -209,7 +216,8 @@ impl QueryBinder<'_> {
                 let mut hazards = self.hazards(&body);
                 hazards.retain(|column| arguments.iter().all(|it| it.0 != *column));
                 arguments.iter_mut().for_each(|(_, value)| *value = tree::when(is_reached.clone(), value.clone()));
-                let subquery = self.with_arguments(plan, arguments, body)?;
+                let subquery;
+                (subquery, failing) = self.with_arguments(plan, arguments, body)?;
                 Work::Subquery(self.masking(plan, subquery, hazards, (is_reached, true)))
             }
             Work::Subquery(subquery) => {
@@ -223,6 +231,7 @@ impl QueryBinder<'_> {
         let new = self.defer(&name, work);
         let added = tree::delivered(plan);
         let masked = self.reads(&new).into_iter().filter(|it| added.contains(it)).collect();
+        let new = after(failing, new);
         let guarded = Guarded { guards: conditions, masked, placeholder: new.clone() };
         self.deferred.entry(placeholder).and_modify(|it| it.guarded.push(guarded));
         Ok(new)
@@ -260,6 +269,30 @@ impl QueryBinder<'_> {
             (is_volatile(part) && !args.iter().any(is_volatile)).then(|| self.once(part.clone()))
         })
     }
+}
+
+/// Whether it can fail, and gives the same outcome when it is computed again.
+pub fn can_be_tried(value: &Expr) -> bool {
+    needs_guard(value) && !is_volatile(value)
+}
+
+/// For a value that is computed ahead of its expression, and so also for rows that an outer query drops. The expression
+/// must still raise the error.
+pub fn null_where_it_fails(value: Expr) -> Expr {
+    if !can_be_tried(&value) {
+        return value;
+    }
+    let fails = Expr::call(Function::Tried(OnError::Keep), [false_or_error(value.clone())], Type::Boolean);
+    tree::when(tree::not(fails), value)
+}
+
+/// `value`, unless one of the `operands` raises an error.
+pub fn after(operands: Vec<Expr>, value: Expr) -> Expr {
+    tree::when(Expr::all(operands.into_iter().map(|it| tree::not(false_or_error(it))).collect_vec()), value)
+}
+
+fn false_or_error(value: Expr) -> Expr {
+    tree::is_null(tree::is_null(value))
 }
 
 /// Without the computation of a scalar subquery's value, which becomes part of the expression that reads it.

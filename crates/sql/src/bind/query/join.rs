@@ -185,7 +185,7 @@ impl QueryBinder<'_> {
             return self.filter(joined, Expr::all(with_subqueries));
         }
         // An outer join cannot filter afterwards. A subquery that reads one side only is evaluated on that side.
-        let mut for_each_pair = Vec::new();
+        let (plain, mut for_each_pair) = (on.clone(), Vec::new());
         let is_volatile = with_subqueries.iter().any(|part| self.has_volatile_operand(part));
         for mut part in with_subqueries {
             if self.has_volatile_operand(&part) {
@@ -197,11 +197,12 @@ impl QueryBinder<'_> {
                 plans.map(|side| side.columns().iter().any(|column| read.contains(column)))
             };
             if kind != Kind::Full && !sides(self, &part, [&left, &right])[0] {
+                self.guard_on_side(&mut right, &mut part, &plain)?;
                 right = self.filter(right, part)?;
                 continue;
             }
-            self.guard_on_side(&mut left, &mut part)?;
-            self.guard_on_side(&mut right, &mut part)?;
+            self.guard_on_side(&mut left, &mut part, &plain)?;
+            self.guard_on_side(&mut right, &mut part, &plain)?;
             for placeholder in self.placeholders(&part) {
                 part = match sides(self, &placeholder.into(), [&left, &right]) {
                     [true, true] => part,

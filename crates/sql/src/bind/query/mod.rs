@@ -212,9 +212,11 @@ impl<'a> QueryBinder<'a> {
     }
 
     pub fn premises(&mut self) -> Premises {
-        let reads_definitions = self.reads.premises.reads_definitions || self.catalog.is_consulted();
+        let reads_definitions = self.reads.premises.reads_definitions || self.catalog.is_consulted;
+        self.reads.premises.views.extend(self.resolver.missed_functions.take());
         Premises {
             reads_definitions,
+            rests_on_names: self.resolver.rests_on_names.get(),
             reads_unversioned: self.reads.reads_as_caller,
             ..std::mem::take(&mut self.reads.premises)
         }

@@ -25,12 +25,20 @@ const POLYMORPHIC: &[&str] = &[
     "pg_typeof", "to_json", "to_jsonb",
 ];
 
+/// These aggregates take one argument.
+#[rustfmt::skip]
+const UNARY: &[&str] = &[
+    "array_agg", "avg", "bit_and", "bit_or", "bit_xor", "bool_and", "bool_or", "count", "every", "json_agg", "jsonb_agg", "max",
+    "min", "stddev", "stddev_pop", "stddev_samp", "sum", "var_pop", "var_samp", "variance",
+];
+
 impl QueryBinder<'_> {
     /// Whether a user's function may take a call with this name, although a built-in one could.
     pub fn has_namesake(&self, written: &ast::ObjectName) -> bool {
         let Ok(name) = Name::new(written) else { return false };
         // What is stored goes on meaning what it did, and our own texts never mean a user's function.
-        let is_fixed = self.is_in_formula && (!self.draws.is_defining || self.schema.is_being_restored())
+        let is_fixed = self.is_in_formula
+            && (!self.draws.is_defining || self.draws.is_copy || self.schema.is_being_restored())
             || self.resolver.moves_rows
             || !self.catalog.arguments.is_empty();
         !is_fixed
@@ -45,12 +53,13 @@ impl QueryBinder<'_> {
         let functions = self.resolver.functions_called(&stored_name(name.clone()));
         let Some(own) = functions.iter().filter_map(|function| fit(function, &types)).max() else { return Ok(false) };
         let name = name.name.as_str();
-        if is_summary(name) || BEYOND_POSTGRES.contains(&name) {
+        if is_summary(name) || BEYOND_POSTGRES.contains(&name) || UNARY.contains(&name) && args.len() != 1 {
             return Ok(true);
         }
         let typed = types.iter().filter(|&&ty| ty != Type::Unknown).count();
         Ok(match Fit::of_built_in(name, &types) {
             Some(built_in) => own > built_in,
+            None if POLYMORPHIC.contains(&name) && functions.iter().any(|it| takes_as_preferred(it, &types)) => true,
             None => {
                 (typed > 0 || POLYMORPHIC.contains(&name))
                     && own.exact_arguments() == typed
@@ -87,6 +96,16 @@ fn parameters(function: &View) -> Vec<Type> {
 
 fn fit(function: &View, args: &[Type]) -> Option<Fit> {
     Fit::of(&parameters(function), args)
+}
+
+/// Whether it takes each argument as it is, or as the preferred type of its kind. That beats a parameter of any type.
+fn takes_as_preferred(function: &View, args: &[Type]) -> bool {
+    let is_preferred = |(parameter, arg): (Type, &Type)| match parameter {
+        Type::Text => arg.is_string(),
+        Type::Double => *arg != Type::Unknown,
+        _ => parameter.unmodified() == arg.unmodified(),
+    };
+    fit(function, args).is_some() && parameters(function).into_iter().zip(args).all(is_preferred)
 }
 
 /// For the built-in functions that have no list of parameters here: if PostgreSQL's takes these types at all, whether it

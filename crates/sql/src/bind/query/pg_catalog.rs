@@ -39,15 +39,10 @@ pub struct State<'a> {
     pub wanted: Vec<super::one_relation::Wanted>,
     /// Whether the statement reads one of its relations.
     pub is_read: bool,
+    /// Whether it has asked about definitions, also by a function such as `to_regclass`.
+    pub is_consulted: bool,
     /// The type of the elements, if the statement has called `_pg_expandarray`.
     expanded: Option<Type>,
-}
-
-impl State<'_> {
-    /// Also by a function such as `to_regclass`.
-    pub fn is_consulted(&self) -> bool {
-        self.directory.is_some()
-    }
 }
 
 impl Relation {
@@ -131,6 +126,7 @@ impl<'a> QueryBinder<'a> {
         let (mut pieces, mut rows_each) = (Vec::new(), 0);
         if !self.is_outlining && self.parameters.will_run() {
             let (directory, types) = (self.directory(), varying.iter().map(|column| column.ty).collect_vec());
+            self.catalog.is_consulted = true;
             let count = &mut |bytes| self.count_catalog(bytes);
             let rows = directory.rows((&relation.name.name, only), &types, count)?;
             (pieces, rows_each) = (rows.pieces, rows.longest_piece_rows as u64);
@@ -267,6 +263,7 @@ impl<'a> QueryBinder<'a> {
         };
         let key = self.cast(key.clone(), Type::Text, Coercion::Explicit)?;
         let key = if key.columns().is_empty() { expression::fold(key) } else { key };
+        self.catalog.is_consulted |= &**map != "setting";
         let (mut found, mut entries) = (Value::Null, Draft::default());
         match &key {
             Expr::Literal(Value::Null, _) => {}

@@ -14,7 +14,9 @@ impl Resolver<'_> {
     /// `name` is as it is stored, here and below.
     pub fn find_function(&self, name: &FullName) -> Option<Arc<View>> {
         model::interrupt::poll();
-        self.schema.view(name).filter(|view| view.is_function())
+        let found = self.schema.view(name).filter(|view| view.is_function());
+        self.missed_functions.borrow_mut().extend(found.is_none().then(|| name.clone()));
+        found
     }
 
     pub fn look_up_function(&self, name: &Name) -> Option<(FullName, Named)> {

@@ -56,6 +56,10 @@ pub struct Resolver<'a> {
     pub needs: RefCell<Vec<Need>>,
     pub partition_uses: RefCell<Vec<(TableId, PartitionUse)>>,
     pub has_found_partitioned: Cell<bool>,
+    /// As in `Premises`.
+    pub rests_on_names: Cell<bool>,
+    /// The stored names under which a function was looked for in vain.
+    pub missed_functions: RefCell<std::collections::BTreeSet<FullName>>,
     /// For each name that the statement's own text has called: whether a user's function has it.
     function_names: RefCell<HashMap<String, bool>>,
 }
@@ -76,6 +80,8 @@ impl<'a> Resolver<'a> {
             needs: RefCell::default(),
             partition_uses: RefCell::default(),
             has_found_partitioned: false.into(),
+            rests_on_names: false.into(),
+            missed_functions: RefCell::default(),
             function_names: RefCell::default(),
         }
     }

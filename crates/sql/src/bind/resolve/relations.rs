@@ -89,6 +89,9 @@ impl Resolver<'_> {
         self.check_database(name).ok()?;
         let (schemas, full) = (self.schemas_for(name), |schema: &&str| FullName::new(schema, &name.name));
         let (at, named) = schemas.iter().enumerate().find_map(|(at, schema)| Some((at, self.find(&full(schema))?)))?;
+        if schemas[..at].iter().any(|it| !is_temporary(it) && !SYSTEM_SCHEMAS.contains(it)) {
+            self.rests_on_names.set(true);
+        }
         // A key or a column's sequence hides the relations of its name in later schemas.
         let can_be_hidden = self.schema.records_needs() && named.properties().labels.is_none();
         let is_hidden = can_be_hidden && schemas[..at].iter().any(|schema| self.names_a_part(&full(schema)));
