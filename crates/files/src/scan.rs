@@ -394,6 +394,7 @@ impl Scan {
         let shape = Arc::new(Shape { columns, defaulted: Vec::new(), from_folders: all.clone().collect(), others });
         let opened = match OpenFile::open(file, shape, Vec::new(), options, ProgressBar::hidden()) {
             Err(error) if error.is::<NeedsWindow>() => return Err(error),
+            Err(error) if error.chain().any(is_bad_compression) => return Ok(false),
             opened => opened.map_err(for_sql),
         };
         match opened {
@@ -402,6 +403,14 @@ impl Scan {
             Err(error) => Err(crate::explained(error)),
         }
     }
+}
+
+/// A store's own errors have other kinds.
+fn is_bad_compression(cause: &(dyn std::error::Error + 'static)) -> bool {
+    use std::io::ErrorKind::{InvalidData, InvalidInput, UnexpectedEof};
+    cause
+        .downcast_ref::<std::io::Error>()
+        .is_some_and(|it| matches!(it.kind(), UnexpectedEof | InvalidData | InvalidInput))
 }
 
 /// Stores tell these apart only in their texts.
