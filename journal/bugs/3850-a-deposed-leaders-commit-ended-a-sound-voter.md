@@ -10,6 +10,6 @@
 
 Leaving `leader_commit` out of the follower's check would have passed the test too. But Raft would still have been given another history's commit, and a heartbeat may be all that shows a leader of another history.
 
-**Test.** `a_deposed_leader_with_another_history_ends_no_sound_voter` in `simulation`, whose slow disks widen the gap before the first commit.
+**Test.** `a_deposed_leader_with_another_history_ends_no_sound_voter` in `simulation`, whose slow disks widen the gap before the first commit. Without the fix, 2 of its 8 seeds fail.
 
 **Cost.** None. No format changed.

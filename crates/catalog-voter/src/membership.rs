@@ -258,6 +258,8 @@ impl Membership {
 
         let own = self.testify().await?;
         log.0.set_voters(own.voters.membership());
+        // The log has a new voter before the catalog lists it, and an old disk may be from between the two.
+        node.directory.add_voters(&Vec::from_iter(own.voters.voter_ids()));
         let founds = std::mem::take(founding) && own.last_log.is_none();
         let network =
             Network { backoff: log.0.backoff.clone(), appender: log.0.appender.clone(), ..self.network(node) };

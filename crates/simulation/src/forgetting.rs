@@ -183,6 +183,32 @@ fn an_operators_word_brings_back_one_whole_copy_beside_two_empty_disks() {
     });
 }
 
+/// Raft's log has all three voters. The other files, which are written later, have only the first.
+#[test]
+fn an_operators_word_reaches_the_voters_that_only_the_log_names() {
+    Runner::new(0..8).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 1);
+        let later = [(); 2].map(|()| cluster.add_machine());
+        later.into_iter().for_each(|machine| cluster.join(machine, [1]));
+        assert!(cluster.run_until(SETTLE, |cluster| cluster.voters_known_to(1).len() == 3));
+        let old = later.map(|machine| (machine, cluster.copy_disk(machine)));
+        cluster.await_all_up();
+        cluster.run_for(Duration::from_millis(100));
+        cluster.kill(1);
+        for (machine, disk) in &old {
+            cluster.kill(*machine);
+            let log = std::fs::read(cluster.voter_log(*machine)).unwrap();
+            cluster.restore_disk(*machine, disk);
+            std::fs::write(cluster.voter_log(*machine), log).unwrap();
+        }
+        later.into_iter().for_each(|machine| cluster.start(machine));
+        cluster.run_for(SETTLE / 3);
+        cluster.write_off(later[seed as usize % 2], 1);
+        cluster.await_all_up();
+        create(&mut cluster, 2, "v");
+    });
+}
+
 #[test]
 fn a_first_node_on_a_disk_from_when_it_was_alone_waits_for_the_peers_that_it_was_told_of() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
