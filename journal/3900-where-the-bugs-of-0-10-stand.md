@@ -13,10 +13,10 @@ This one lists what is left, so that the next work can start from it. [The known
 | the fixes to history, clones and `UNDROP` | 10 | 5, one of which stopped the catalog for good |
 | the fixes to subscriptions, loads and restores | 11 | 5 |
 | the fixes to SQL and rights | 10 | 5 |
-| the fixes to recovery, limits and commits, and the second fixes to `UNDROP` | FOURTH |
+| the fixes to recovery and commits, and the second fixes to `UNDROP` | 3 | 2 |
 
 So half of what a test of a fix finds is new. **The fixes of those finds have mostly had no independent test:** bugs 3517, 3686, 3687 and 3800 to 3805,
-the last four fixes to rights, and shared flushes. Nor have the fixes of the simulation's failures.
+the last four fixes to rights, and shared flushes. Nor have bugs 3751 to 3762, and the fixes of the simulation's failures.
 Two guesses were wrong. A first run of CI failed fifty tests of memory, and not through any fix: the program lay on a file system in memory, and so counted as the node's own.
 And the simulation's seeds take new paths whenever a message is added, so old faults surfaced as failures of unrelated changes.
 
@@ -32,6 +32,17 @@ And the simulation's seeds take new paths whenever a message is added, so old fa
 - **Left by decision:** a clone of a partitioned table is a plain table. `BEGIN; CREATE TABLE .. CLONE; COMMIT` gets 40001 on a busy table,
   which hits drivers that open transactions by themselves. A transaction that has done nothing else could take the later rows.
 - **Random tests:** subscriptions ran 480 histories on the final code, of 2,000 that are wanted.
+
+## Tests that became weaker
+
+An independent review compared every changed test with its earlier form. None that 0.9 had is weaker. Five that are new in this release were eased after they were written:
+
+| Test | What happened |
+|---|---|
+| A canceled `CREATE SUBSCRIPTION`, and the jump of a lone clock | The earlier checks are back, beside the later ones. |
+| A table that is attached to a published root and then filled | It stops the subscription since a fix chose to stop in doubt. That form is now expected to fail. |
+| The random histories of subscriptions | They accept such a stop after a new partition. Demand none once that is mended. |
+| Two tests of hidden rows | They use an anti-join, since a join's runtime filter sometimes dropped the row before the condition. A join is no longer covered there. |
 
 ## Costs that were not measured
 
@@ -50,6 +61,7 @@ No benchmark has compared this release with 0.9. These should come first:
   `recover` and backups while clones borrow rows that are not flushed.
 - **Rights:** an open write commits after `NOBYPASSRLS` or `DROP POLICY`. Narrowing a grant to the column in use fails the commit.
   A login to the console may outlive a lockout. `CLOSE ALL` leaves portals. A padded `CREATE SCHEMA AUTHORIZATION` is cut in the audit record.
+- **Recovery:** changes of resource groups, subscriptions and schemas' comments do not wait for a standby. The values that a recovery skips can use up a sequence. `Appoint` has no expiry.
 - **Disks:** 47 MB of clones and history filled disks of 400 MB, which did not heal. A restore that fills the disks gives up history.
   A killed node beside a full disk gave 53100. A loss of power while a voter shrinks its file was not tried.
 - **Stalls:** healing took too long once in the recorded check. A coordinator on a slow link blames sound nodes. Three drains at once closed a connection.

@@ -184,3 +184,26 @@ async fn the_first_copies_of_all_subscriptions_at_once_stay_within_the_budget() 
     gauge.assert_within(128);
     assert_eq!(pair.ours.row("SELECT count(*), (SELECT count(*) FROM t31) FROM t0").await, "3|20000");
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_creation_that_ends_while_its_slot_is_awaited_leaves_none() {
+    let pair = Pair::start(1, "CREATE TABLE t (id int)").await;
+    let create = format!("CREATE SUBSCRIPTION s CONNECTION {} PUBLICATION p", pair.source.connection(""));
+    for is_killed in [false, true] {
+        let busy = pair.source.connect().await;
+        busy.run("BEGIN; INSERT INTO t VALUES (1)").await;
+        let (outcome, ()) = tokio::join!(pair.ours.simple_query(&create), async {
+            until_slot_is_awaited(&pair).await;
+            match is_killed {
+                true => pair.cluster.kill([1]).await,
+                false => pair.ours.cancel_token().cancel_query(tokio_postgres::NoTls).await.unwrap(),
+            }
+        });
+        assert!(is_killed || crate::harness::refusal(outcome).code().code() == "57014");
+        busy.run("COMMIT").await;
+        let senders = "SELECT count(*) FROM pg_stat_replication";
+        eventually("the source has noticed", async || pair.theirs.row(senders).await == "0").await;
+        assert_eq!(pair.theirs.row("SELECT count(*) FROM pg_replication_slots WHERE NOT temporary").await, "0");
+    }
+}

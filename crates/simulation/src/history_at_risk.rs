@@ -227,11 +227,13 @@ fn the_clock_of_a_cluster_of_one_erases_nothing_by_a_jump_and_shows_no_other_sta
             cluster.run_for(Duration::from_secs(lasts));
             cluster.execute(1, "INSERT INTO t VALUES (0)").unwrap();
             cluster.move_wall_clock(1, |time| moved(time, -seconds));
-            cluster.run_for(Duration::from_secs(40));
-            let then = cluster.execute(1, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
-            let refused = Err(SqlState::NOT_IN_PREREQUISITE_STATE);
-            let then = then.map(|rows| rows[0][0].clone()).map_err(|error| error.state);
-            assert!([Ok(Value::Int(1000)), refused].contains(&then), "{seconds} s for {lasts} s: {then:?}");
+            for wait in [0, 40] {
+                cluster.run_for(Duration::from_secs(wait));
+                let then = cluster.execute(1, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
+                let refused = Err(SqlState::NOT_IN_PREREQUISITE_STATE);
+                let then = then.map(|rows| rows[0][0].clone()).map_err(|error| error.state);
+                assert!([Ok(Value::Int(1000)), refused].contains(&then), "{seconds} s for {lasts} s: {then:?}");
+            }
         }
         cluster.execute(1, "UNDROP TABLE dropped").unwrap();
     });
