@@ -522,3 +522,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3601](3601-a-revoke-in-an-open-transaction.md) A REVOKE in an open transaction
 - [3700](3700-what-a-recovery-must-not-undo.md) What a recovery must not undo
 - [3750](3750-telling-a-crash-from-a-restart.md) Telling a crash from a restart
+- [3900](3900-where-the-bugs-of-0-10-stand.md) Where the bugs of 0.10 stand

@@ -779,6 +779,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3614](3614-a-definition-told-a-sequences-position.md) A definition told a sequence's position
 - [3615](3615-an-admin-with-a-long-name-could-not-be-dropped.md) An admin with a long name could not be dropped
 - [3616](3616-a-restricted-role-could-not-group-by-a-key.md) A restricted role could not group by a primary key
+- [3617](3617-four-gaps-in-the-fixes-of-rights.md) Four gaps in the fixes of rights
 
 **0.10: Lake tables, loads, backups and commits**
 - [3650](3650-a-mostly-empty-column-could-not-be-read.md) A mostly empty column could be loaded but not read
@@ -841,3 +842,15 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3759](3759-a-ready-replica-lacked-old-files.md) A ready replica lacked the files of older snapshots
 - [3760](3760-a-long-query-never-heard-of-new-replicas.md) A long query never heard of new replicas
 - [3761](3761-many-memberships-could-not-be-restored.md) Users with many memberships could not be restored
+- [3762](3762-a-node-that-was-back-was-left-out.md) A node that was back was left out of a statement
+
+**0.10: Tests of fixes**
+- [3800](3800-a-guard-failed-for-dropped-rows.md) A computed guard failed for rows that the outer query drops
+- [3801](3801-for-update-and-settings.md) FOR UPDATE conflicted with any definition after current_setting
+- [3802](3802-a-copied-formula-met-a-namesake.md) A copied formula was bound to a newer function
+- [3803](3803-serializable-missed-absent-names.md) SERIALIZABLE missed names that were absent
+- [3804](3804-built-ins-still-took-calls.md) Built-in functions still took some calls of a user's
+- [3805](3805-and-in-an-outer-joins-on.md) AND guarded nothing in the ON of an outer join
+- [3850](3850-a-deposed-leaders-commit-ended-a-sound-voter.md) A deposed leader's commit index ended a sound voter
+- [3851](3851-a-dead-connection-outlived-a-restart.md) A connection to a machine that had lost power outlived its restart
+- [3852](3852-voters-that-only-the-log-named.md) Voters that only the log named were neither told nor asked
