@@ -62,6 +62,7 @@ No benchmark has compared this release with 0.9. These should come first:
 - **Rights:** an open write commits after `NOBYPASSRLS` or `DROP POLICY`. Narrowing a grant to the column in use fails the commit.
   A login to the console may outlive a lockout. `CLOSE ALL` leaves portals. A padded `CREATE SCHEMA AUTHORIZATION` is cut in the audit record.
 - **Recovery:** changes of resource groups, subscriptions and schemas' comments do not wait for a standby. The values that a recovery skips can use up a sequence. `Appoint` has no expiry.
+- **Transport:** two fixes now deal with a connection whose peer never named itself: an extra frame, and a ping at a restart. One may do.
 - **Disks:** 47 MB of clones and history filled disks of 400 MB, which did not heal. A restore that fills the disks gives up history.
   A killed node beside a full disk gave 53100. A loss of power while a voter shrinks its file was not tried.
 - **Stalls:** healing took too long once in the recorded check. A coordinator on a slow link blames sound nodes. Three drains at once closed a connection.

@@ -189,3 +189,14 @@ async fn counting_writers_never_add_the_same_number_while_a_node_dies() {
     let checks = "SELECT count(*) >= 60, count(DISTINCT n) = count(*), max(n) = count(*) - 1 FROM numbers";
     assert_eq!(admin.row(checks).await, "t|t|t");
 }
+
+#[tokio::test]
+async fn a_schema_of_the_search_path_that_appears_meanwhile_is_a_conflict() {
+    let cluster = Cluster::start(1).await;
+    let (reader, maker) = (cluster.connect(1).await, cluster.connect(1).await);
+    maker.run("CREATE TABLE t AS SELECT 1 AS k; CREATE TABLE seen (k int)").await;
+    reader.run(&format!("SET search_path = later, public; {SERIALIZABLE}; INSERT INTO seen SELECT k FROM t")).await;
+    // Each transaction misses what the other writes.
+    maker.run(&format!("{SERIALIZABLE}; TABLE seen; CREATE SCHEMA later; CREATE TABLE later.t (k int); COMMIT")).await;
+    crate::known_bug::shows("serializable transactions have an order", reader.simple_query("COMMIT").await.is_err());
+}

@@ -105,3 +105,13 @@ async fn an_export_loads_back_whatever_its_columns_are_called() {
         assert_eq!(client.rows(&format!("TABLE t{at}")).await, client.rows(&format!("TABLE s{at}")).await);
     }
 }
+
+#[tokio::test]
+async fn a_copy_of_an_export_with_three_decimals_and_a_dotted_date_loads_back() {
+    let cluster = Cluster::start(1).await;
+    cluster.connect(1).await.run("CREATE TABLE t AS SELECT 1.5::numeric(8, 3) AS kg, '31.01.2024' AS note").await;
+    tool(&cluster, &["export", "t", "t.csv"]).await.unwrap();
+    tool(&cluster, &["load", "t", "t.csv"]).await.unwrap();
+    put(&cluster, "copy.csv", std::fs::read_to_string(cluster.dir().join("t.csv")).unwrap());
+    crate::known_bug::shows("an export loads back", tool(&cluster, &["load", "t", "copy.csv"]).await.is_ok());
+}
