@@ -194,3 +194,13 @@ async fn a_statement_that_reads_a_large_catalog_from_a_disk_that_hangs_gets_an_e
     };
     patiently(recovery).await;
 }
+
+#[tokio::test]
+async fn a_change_of_rights_waits_for_its_own_disk_no_longer_than_other_statements() {
+    let cluster = start(4, 2).await;
+    let client = cluster.connect(4).await;
+    hang(&cluster, 4, "disk-hangs");
+    let outcome = tokio::time::timeout(Duration::from_secs(20), client.simple_query("CREATE ROLE late")).await;
+    assert_eq!(refusal(outcome.expect("it still waits")).code(), &SqlState::IO_ERROR);
+    cluster.connect(1).await.run("CREATE ROLE late").await;
+}

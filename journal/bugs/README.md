@@ -820,6 +820,7 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3685](3685-undrop-was-refused-over-other-objects-names.md) UNDROP was refused over other objects' names
 - [3686](3686-one-table-kept-public-open-after-a-restore.md) One table kept `public` open after a restore
 - [3687](3687-points-between-thousands-in-two-more-files.md) Points between thousands, in two more files
+- [3688](3688-a-change-of-rights-waited-too-long-for-a-hung-disk.md) A change of rights waited too long for a hung disk
 
 **0.10: Recovery, drains and upgrades**
 - [3701](3701-a-recovery-undid-a-revoke.md) A recovery undid a REVOKE and repeated a sequence

@@ -121,7 +121,10 @@ impl AuditLog {
 
     pub async fn save_rights(self: &Arc<Self>) -> Result<()> {
         let late = || Error::new(SqlState::IO_ERROR, "this node's disk does not answer");
-        let saved = Deadline::current().wait_for(self.write(|folder| [RIGHTS, REST_OF_RIGHTS].contains(&folder))).await;
+        let written = self.write(|folder| [RIGHTS, REST_OF_RIGHTS].contains(&folder));
+        // As long as any other statement waits for this node's own disk.
+        let written = timeouts::timeout_in_ticks(timeouts::UNWELL_GIVES_UP_AFTER, written);
+        let saved = Deadline::current().wait_for(written).await.flatten();
         saved.ok_or_else(late).flatten().map_err(|error| {
             Error::new(error.state, "rights cannot be changed, because the audit record cannot be written")
                 .with_detail(error.message.clone())
