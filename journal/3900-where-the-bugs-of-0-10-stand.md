@@ -16,9 +16,11 @@ This one lists what is left, so that the next work can start from it. [The known
 | the fixes to recovery and commits, and the second fixes to `UNDROP` | 3 | 2 |
 
 So half of what a test of a fix finds is new. **The fixes of those finds have mostly had no independent test:** bugs 3517, 3686, 3687 and 3800 to 3805,
-the last four fixes to rights, and shared flushes. Nor have bugs 3751 to 3762, and the fixes of the simulation's failures.
+the last four fixes to rights, and shared flushes. Nor have bugs 3751 to 3762, and the fixes of what CI found: 3688 to 3690 and 3850 to 3852. The recorded check with an independent checker has not been repeated since the fixes.
 Two guesses were wrong. A first run of CI failed fifty tests of memory, and not through any fix: the program lay on a file system in memory, and so counted as the node's own.
 And the simulation's seeds take new paths whenever a message is added, so old faults surfaced as failures of unrelated changes.
+
+A run of CI beside other work also broke time limits of the check, and two tests of files lost a node that was judged slow. On quiet cores only one breach came back, and it was real ([3688](bugs/3688-a-change-of-rights-waited-too-long-for-a-hung-disk.md)).
 
 ## Open, worst first
 

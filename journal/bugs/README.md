@@ -821,6 +821,8 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3686](3686-one-table-kept-public-open-after-a-restore.md) One table kept `public` open after a restore
 - [3687](3687-points-between-thousands-in-two-more-files.md) Points between thousands, in two more files
 - [3688](3688-a-change-of-rights-waited-too-long-for-a-hung-disk.md) A change of rights waited too long for a hung disk
+- [3689](3689-a-new-leader-doubted-one-wrong-clock.md) A new leader doubted the time because of one wrong clock
+- [3690](3690-a-read-waited-for-its-own-hung-voter.md) A read waited for its node's own hung voter
 
 **0.10: Recovery, drains and upgrades**
 - [3701](3701-a-recovery-undid-a-revoke.md) A recovery undid a REVOKE and repeated a sequence

@@ -126,7 +126,7 @@ impl Client {
                         }
                         answer.ok().and_then(Result::ok).flatten()
                     }
-                    () = self.until_suspected(voter) => {
+                    () = self.until_suspected(voter, any_voter) => {
                         open_calls.insert(voter, call);
                         None
                     }
@@ -198,9 +198,12 @@ impl Client {
         reason
     }
 
-    async fn until_suspected(&self, voter: NodeId) {
+    /// Without a majority no verdict comes. So a read that `any_voter` can answer also goes by this node's own probes.
+    async fn until_suspected(&self, voter: NodeId, any_voter: bool) {
+        let health = self.transport.health();
+        let is_stalled_here = || any_voter && voter == self.me && health.read(|monitor| monitor.symptom().is_some());
         sleep(SUSPECTED_VOTER_TIMEOUT).await;
-        while !self.transport.health().is_suspected(voter) {
+        while !health.is_suspected(voter) && !is_stalled_here() {
             sleep(SUSPECTED_VOTER_TIMEOUT).await;
         }
     }

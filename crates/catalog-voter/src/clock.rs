@@ -33,6 +33,8 @@ pub struct Clock {
     others: BTreeMap<NodeId, RangeInclusive<i64>>,
     voters: usize,
     believed: Option<Believed>,
+    /// That of an earlier leader's time, less the delay of its commit. It only decides between two middle clocks.
+    recalled: Option<i64>,
     last_steady: i64,
     /// The time from which it was last set back. The clocks have shown all earlier ones.
     shown_until: Option<i64>,
@@ -57,6 +59,10 @@ impl Clock {
         self.voters = others.len() + 1;
     }
 
+    pub fn recall(&mut self, offset: i64) {
+        self.recalled = Some(offset);
+    }
+
     /// The voter's wall clock showed `wall` at some time `during` the call, by the steady clock.
     pub fn hear(&mut self, voter: NodeId, wall: i64, during: RangeInclusive<i64>) {
         // All three readings are rounded down.
@@ -72,10 +78,11 @@ impl Clock {
     pub fn stamp(&mut self, steady: i64, wall: i64) -> Stamp {
         if steady - std::mem::replace(&mut self.last_steady, steady) > LONGEST_GAP_MICROS {
             self.others.clear();
+            self.recalled = None;
             self.believed = self.believed.map(|it| Believed { since: steady, was_confirmed: false, ..it });
         }
         let (own, [low, high]) = (wall - steady, self.medians(wall - steady));
-        let earlier = self.believed.map_or(low, |it| it.offset);
+        let earlier = self.believed.map(|it| it.offset).or(self.recalled).unwrap_or(low);
         // Of an even number of clocks, either middle one may be right.
         let median = if earlier.abs_diff(low) <= earlier.abs_diff(high) { low } else { high };
         let is_confirmed = self.confirms(median, own);
@@ -99,7 +106,8 @@ impl Clock {
         self.shown_until.take_if(|until| *until - (steady + offset) > MOST_REPEATED_MICROS);
         let is_near = |other: &i64| other.abs_diff(offset) <= CLOCK_SKEW_MICROS as u64;
         let near = || [low, high].into_iter().filter(is_near).chain([offset]);
-        let ahead = if believed.was_confirmed { median } else { high };
+        let is_as_recalled = self.recalled.is_some_and(|it| it.abs_diff(median) <= CLOCK_SKEW_MICROS as u64);
+        let ahead = if believed.was_confirmed || is_as_recalled { median } else { high };
         Stamp {
             micros: steady + offset,
             earliest: if offset - median > MOST_BEHIND_MICROS {
@@ -204,6 +212,17 @@ mod tests {
         }
         let [.., latest] = errors(&mut hearing(&[0]), 0, -DAY);
         assert!(latest.abs() <= 101, "a new leader cannot tell which is right");
+    }
+
+    #[test]
+    fn of_two_clocks_a_new_leader_believes_the_one_that_fits_the_last_commit() {
+        for error in [-2 * DAY, -60 * SECOND, 60 * SECOND, 2 * DAY] {
+            for (own, other) in [(0, error), (error, 0)] {
+                let mut clock = hearing(&[other]);
+                clock.recall(EPOCH - SECOND);
+                assert!(errors(&mut clock, 0, own).iter().all(|it| it.abs() <= 101), "{own} and {other}");
+            }
+        }
     }
 
     #[test]

@@ -94,6 +94,11 @@ impl Voter {
     pub(super) async fn survey_voters(&self, node: &CatalogNode) -> Infallible {
         let mut applied = self.machine.applied();
         let _ = applied.wait_for(|applied| applied.cluster_version >= ClusterVersion::V10).await;
+        if let Some((micros, applied_at)) = self.machine.last_sure_time() {
+            let survey = &mut self.office.lock().survey;
+            let steady = survey.steady_micros(Instant::now());
+            survey.clock.recall(micros + applied_at.elapsed().as_micros() as i64 - steady);
+        }
         loop {
             let others = Vec::from_iter(self.raft.voter_ids().filter(|&voter| voter != node.id));
             {

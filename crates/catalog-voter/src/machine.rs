@@ -3,7 +3,7 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use catalog_copy::HistoryMark;
 use catalog_state::{
-    Limits,
+    Change, Decision, Limits,
     state::{
         Command, Intents, Outcome, State,
         inventory::Inventory,
@@ -20,13 +20,16 @@ use openraft::{
     type_config::alias::SnapshotOf,
 };
 use parking_lot::RwLock;
-use tokio::sync::{Mutex, watch};
+use tokio::{
+    sync::{Mutex, watch},
+    time::Instant,
+};
 
 use crate::{
     disk::{Disk, blocking},
     epochs::{self, Epoch},
     log::Log,
-    raft::{LogEntry, Progress, Types},
+    raft::{LogEntry, Progress, Proposal, Types},
 };
 
 /// Entries applied in one transaction, whose pages all stay in memory until it commits.
@@ -51,6 +54,8 @@ pub struct Machine {
     applied: watch::Sender<Applied>,
     /// Held for each `scan`.
     scanning: Arc<Mutex<()>>,
+    /// The time of the last commit on which the clocks agreed, and when that was applied here.
+    last_sure_time: Arc<RwLock<Option<(i64, Instant)>>>,
 }
 
 /// What the I/O thread needs to know of the state, which it must never wait for.
@@ -78,7 +83,17 @@ impl Machine {
         let mut state = State::load(&disk.rows()?, limits)?;
         replay(&disk, &mut state)?;
         let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
-        Ok(Self { disk, applied, state: Arc::new(RwLock::new(Some(state))), scanning: Arc::default() })
+        Ok(Self {
+            disk,
+            applied,
+            state: Arc::new(RwLock::new(Some(state))),
+            scanning: Arc::default(),
+            last_sure_time: Arc::default(),
+        })
+    }
+
+    pub(crate) fn last_sure_time(&self) -> Option<(i64, Instant)> {
+        *self.last_sure_time.read()
     }
 
     pub fn applied(&self) -> watch::Receiver<Applied> {
@@ -226,6 +241,9 @@ impl RaftStateMachine<Types> for Machine {
         while let Some(batch) = batches.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
             let (bytes, last) = (model::encoded_len(&entries), entries.last().map(|entry| entry.log_id));
+            if let Some(micros) = entries.iter().rev().find_map(sure_time) {
+                *self.last_sure_time.write() = Some((micros, Instant::now()));
+            }
             let outcomes = self.write(|state, rows| apply_entries(state, rows, entries)).await?;
             self.disk.log_file.note(|marks| marks.applied = last);
             self.applied.send_modify(|applied| applied.log_bytes += bytes);
@@ -291,6 +309,14 @@ impl Applied {
             log_bytes: 0,
         })
     }
+}
+
+fn sure_time(entry: &LogEntry) -> Option<i64> {
+    let EntryPayload::Normal(Proposal { command: Command::Commit { changes, .. }, .. }) = &entry.payload else {
+        return None;
+    };
+    let Change::Decided(Decision { time, .. }) = changes.last_part.last()? else { return None };
+    time.is_settled.then_some(time.micros)
 }
 
 fn broken() -> io::Error {
