@@ -404,6 +404,17 @@ async fn many_copies_of_long_lines_on_many_threads_stay_within_the_budget() {
     eventually("a lone COPY has room", async || load(0).await == 20).await;
 }
 
+#[tokio::test]
+async fn copies_of_long_lines_wait_for_each_other_and_none_is_refused() {
+    let cluster = Cluster::start_with(1, "--memory 256MiB --threads 8").await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, body text)").await;
+    let lines = bytes::Bytes::from(format!("1\tshort\n2\t{}\n", "x".repeat(4_000_000)).repeat(10));
+    let load = async |_| cluster.connect(1).await.copy("COPY t FROM STDIN", lines.clone()).await.unwrap();
+    assert_eq!(join_all((0..12).map(load)).await, [20; 12]);
+    assert_eq!(client.row("SELECT sum(id), sum(length(body)) FROM t").await, "360|480000600");
+}
+
 /// Beyond 16 arguments, those that are alike share an aggregation.
 #[tokio::test]
 async fn percentiles_of_many_columns_spill_nothing_and_equal_those_of_each() {

@@ -53,7 +53,8 @@ pub struct CopyIn {
     pub options: CopyOptions,
     /// For its plan, which it keeps while it waits for the client.
     pub(crate) memory: Option<Held>,
-    rows: mpsc::Sender<RecordBatch>,
+    /// None ends the round.
+    rows: mpsc::Sender<Option<RecordBatch>>,
     write: Option<AbortOnDropHandle<Result<Copied>>>,
     /// The end of `write` does not close `rows` while a thread that is stuck on the disk holds their receiver.
     ended: CancellationToken,
@@ -99,7 +100,7 @@ impl CopyIn {
     }
 
     pub async fn push(&mut self, batch: RecordBatch) -> Result<()> {
-        if let Some(Ok(())) = self.ended.run_until_cancelled(self.rows.send(batch)).await {
+        if let Some(Ok(())) = self.ended.run_until_cancelled(self.rows.send(Some(batch))).await {
             return Ok(());
         }
         // It stays until it has given its error, since this wait may be dropped for `finish`.
@@ -112,6 +113,15 @@ impl CopyIn {
     /// Waits until no pushed batch is queued. If the write has failed, the next call says so.
     pub async fn drain(&self) {
         drop(self.ended.run_until_cancelled(self.rows.reserve_many(QUEUED_BATCHES)).await);
+    }
+
+    /// For a COPY that is about to wait for others. It writes out the rows so far, and gives up its ticket.
+    pub async fn end_round(&self) {
+        // The second is taken only when the next round could begin.
+        for _ in 0..2 {
+            drop(self.ended.run_until_cancelled(self.rows.send(None)).await);
+        }
+        self.drain().await;
     }
 
     /// Ready once the write has been stopped or has failed. `finish` then says why.
@@ -136,7 +146,7 @@ async fn write_in_rounds(
     run: &mut Run,
     query: Query,
     drawer: Arc<Drawer>,
-    received: mpsc::Receiver<RecordBatch>,
+    received: mpsc::Receiver<Option<RecordBatch>>,
 ) -> Result<Written> {
     let (received, mut written) = (Arc::new(Mutex::new(received)), Written::default());
     let (mut worked, mut memory) = (Duration::ZERO, run.scope.node.uncommitted.reservation());
@@ -146,6 +156,7 @@ async fn write_in_rounds(
     loop {
         let first = run.scope.tracker.waiting(Wait::Client, received.lock().await.recv()).await;
         let Some(first) = first else { return Ok(written) };
+        let Some(first) = first else { continue };
         if !worked.is_zero() {
             run.scope.tracker.round_is_kept();
             Deadline::current().milestone();
@@ -168,7 +179,8 @@ async fn write_in_rounds(
         let rest = stream::poll_fn(move |context| {
             let so_far = bytes.load(Relaxed);
             let is_worth_keeping = so_far - earlier_bytes > least_bytes && started.elapsed() >= least_time;
-            let next = if so_far < end_bytes && !is_worth_keeping { ready!(rest.poll_recv(context)) } else { None };
+            let next =
+                if so_far < end_bytes && !is_worth_keeping { ready!(rest.poll_recv(context)).flatten() } else { None };
             bytes.fetch_add(next.as_ref().map_or(0, memory::batch_bytes), Relaxed);
             Poll::Ready(next)
         });

@@ -9,6 +9,7 @@
 
 mod client_memory;
 mod groups;
+mod long_lines;
 mod quota;
 mod request_limiter;
 mod statement_line;
@@ -17,6 +18,7 @@ mod ticket;
 pub use client_memory::{ClientMemory, ClientQuotas, Held, MessageGrant};
 pub use fairness::Limits as QuotaLimits;
 pub use groups::change_of_groups;
+pub use long_lines::LineRoom;
 pub use quota::{Grant, Quota, first_of_largest_user};
 pub use request_limiter::{Reading, RequestLimiter, StatementMemory};
 pub use ticket::AdmissionTicket;

@@ -40,6 +40,10 @@ impl Quota {
         claims.available() <= claims.limits.common / 2
     }
 
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.0.lock().waiting() > 0
+    }
+
     pub fn is_unused(&self) -> bool {
         self.0.lock().held() == 0
     }

@@ -19,6 +19,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Grant, Quota, QuotaLimits,
+    long_lines::{LineRoom, LongLines},
     statement_line::{Holder, LOOK_EVERY, Place, Standing, StatementLine},
 };
 
@@ -64,6 +65,7 @@ pub struct RequestLimiter {
     /// Each is alive while its user has a statement on this node.
     users: Mutex<HashMap<Box<str>, Weak<()>>>,
     copies: Quota,
+    long_lines: LongLines,
     readers: Quota,
 }
 
@@ -96,7 +98,8 @@ impl RequestLimiter {
         let readers = Quota::new(READERS_OF_HISTORY);
         let line = StatementLine::new(governor.pool_bytes() / 100 * STATEMENTS_POOL_PERCENT);
         let (passes, users) = (Quota::new(PASSES), Mutex::default());
-        Self { account: governor.account(), line, spare, passes, users, readers, copies }
+        let long_lines = LongLines::new(governor.pool_bytes());
+        Self { account: governor.account(), line, spare, passes, users, readers, copies, long_lines }
     }
 
     /// Waits until there is memory to parse and plan `text`. `revoke` must stop its statements with the error that it is given.
@@ -255,6 +258,10 @@ impl RequestLimiter {
 
     pub fn is_full_of_copies(&self) -> bool {
         self.copies.is_full()
+    }
+
+    pub fn for_long_lines<'a>(&'a self, user: &'a str) -> LineRoom<'a> {
+        self.long_lines.room(user)
     }
 
     pub async fn for_copy(&self, user: &str) -> Result<Grant> {

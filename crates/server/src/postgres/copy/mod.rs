@@ -8,6 +8,7 @@ use std::{collections::VecDeque, sync::Arc, time::Duration};
 use arrow::array::RecordBatch;
 use expression::TimeZone;
 use formats::{Chunk, Cutter, Lines, Parser, Tuples, chunk_rows};
+use futures::FutureExt;
 use model::{BATCH_BYTES, Error, Result, SqlState};
 pub use out::send;
 use pgwire::messages::{PgWireFrontendMessage as Request, copy::CopyInResponse};
@@ -60,14 +61,27 @@ pub async fn receive(
     let (table, columns, options) = (copy.table.name.clone(), copy.columns.clone(), copy.options.clone());
     let parser = Arc::new(Parser { origin: format!("COPY {table}"), table, columns, options, time_zone });
     let mut load = Load { copy, parser, memory: wire.memory().clone(), parsing: VecDeque::new() };
+    let mut room = frontend.engine.limiter().for_long_lines(user);
     loop {
         match request {
             Request::CopyData(piece) => {
+                if !room.fits(lines.unfinished_bytes()) {
+                    load.end_round(lines.cut_short()).await?;
+                    memory.resize(lines.unfinished_bytes());
+                    wire.while_connected(room.wait().map(Ok)).await?;
+                    memory.resize(parsers * CHUNK_BYTES);
+                }
                 lines.push(&piece.data);
+                let mut ends_turn = false;
                 while let Some(chunk) = load.after_earlier_errors(lines.next_chunk()).await? {
                     load.deliver_down_to(parsers.saturating_sub(weight_of(&chunk))).await?;
                     load.parse(chunk);
                     load.deliver_down_to(parsers - 1).await?;
+                    ends_turn = room.end_line();
+                }
+                if ends_turn {
+                    load.end_round(lines.cut_short()).await?;
+                    room.leave();
                 }
             }
             Request::CopyDone(_) => break,
@@ -87,10 +101,14 @@ pub async fn receive(
                 break request?;
             }
             patience = SLOW_CLIENT;
-            if frontend.engine.limiter().is_full_of_copies() {
-                load.parse(lines.cut_short());
-                load.deliver_down_to(0).await?;
-                load.copy.drain().await;
+            if frontend.engine.limiter().is_full_of_copies() || room.is_wanted() {
+                if room.is_held() {
+                    load.end_round(lines.cut_short()).await?;
+                    room.leave();
+                } else {
+                    load.hand_in(lines.cut_short()).await?;
+                    load.copy.drain().await;
+                }
                 drop(place);
                 memory.resize(0);
                 wire.shrink_input();
@@ -102,8 +120,12 @@ pub async fn receive(
         };
     }
     let last = load.after_earlier_errors(lines.finish()).await?;
-    load.parse(last);
-    load.deliver_down_to(0).await.map(|()| place)
+    if room.is_held() {
+        load.end_round(last).await?
+    } else {
+        load.hand_in(last).await?
+    }
+    Ok(place)
 }
 
 async fn await_rows(wire: &mut Wire, frontend: &PostgresFrontend, user: &str) -> Result<(Request, Grant)> {
@@ -125,7 +147,7 @@ struct Load<'a> {
 
 /// How many times `CHUNK_BYTES` it takes. A long line is a chunk of its own, and leaves room for fewer others.
 fn weight_of(chunk: &Chunk) -> usize {
-    (chunk.bytes.len() / BATCH_BYTES).max(1)
+    ((chunk.bytes.len() + BATCH_BYTES / 2) / BATCH_BYTES).max(1)
 }
 
 /// With the chunk and its next line, if one batch did not hold it all.
@@ -147,6 +169,18 @@ impl Load<'_> {
             Ok((batch, (next < chunk.lines.len()).then_some((chunk, next))))
         });
         (task, weight)
+    }
+
+    async fn hand_in(&mut self, chunk: Chunk) -> Result<()> {
+        self.parse(chunk);
+        self.deliver_down_to(0).await
+    }
+
+    /// Waits until these lines and all before them are written, and so take no memory and no ticket.
+    async fn end_round(&mut self, chunk: Chunk) -> Result<()> {
+        self.hand_in(chunk).await?;
+        self.copy.end_round().await;
+        Ok(())
     }
 
     /// So the error does not depend on how many chunks are parsed at once.
