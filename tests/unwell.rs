@@ -121,5 +121,5 @@ fn a_node_that_has_long_been_idle_vouches_for_no_pace() {
     (0..1000).for_each(|_| meter.add_turn(turn, turn));
     assert!(meter.slowdown().is_some());
     std::thread::sleep(1500 * turn);
-    crate::known_bug::shows("only a recent pace makes another node a straggler", meter.slowdown().is_none());
+    assert_eq!(meter.slowdown(), None);
 }

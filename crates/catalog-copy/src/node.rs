@@ -4,17 +4,18 @@ use std::{
     net::SocketAddr,
     path::PathBuf,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering},
     },
 };
 
 use catalog_state::{Limits, member::Profile, state::feed::Update};
+use health::{CoreTimes, MachineLoad};
 use memory::TheNode;
-use model::{Error, NodeId, Result, SqlState};
+use model::{ClusterVersion, Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 use transport::Transport;
 
@@ -56,7 +57,13 @@ pub struct CatalogNode {
     /// Those whose statements get no thread on this node, and so can neither use a ticket nor give it back.
     pub held_up_users: tokio::sync::watch::Sender<std::collections::BTreeSet<String>>,
     pub closed: CancellationToken,
+    /// Unset where the system does not tell how busy the cores are.
+    pub core_gauge: OnceLock<CoreGauge>,
+    /// As of the last pin, unless no machine was too busy then.
+    machine_loads: Mutex<Option<(Instant, Arc<[MachineLoad]>)>>,
 }
+
+pub type CoreGauge = Box<dyn Fn() -> Option<CoreTimes> + Send + Sync>;
 
 /// What a `CatalogNode` is made from. The fields mean what they do there.
 pub struct Setup {
@@ -94,6 +101,8 @@ impl CatalogNode {
             loans: AtomicUsize::new(0),
             held_up_users: Default::default(),
             closed,
+            core_gauge: OnceLock::new(),
+            machine_loads: Mutex::default(),
         }
     }
 
@@ -123,17 +132,30 @@ impl CatalogNode {
     /// The one call for a snapshot that these statements share. It has no deadline.
     pub async fn pin_for(&self, statements: usize) -> Result<Pinned> {
         let loans_in_use = self.loans.load(Ordering::Relaxed).saturating_sub(statements);
-        let Some(position) = self.follower.position_for_pin() else {
-            return self.client.keep_asking(Request::Pin { statements, loans_in_use }).await;
+        let position = self.follower.position_for_pin();
+        let (pinned, update): (Pinned, Option<Update>) = match position.clone() {
+            position if self.follower.latest().cluster_version() >= ClusterVersion::V10 => {
+                let request = Request::PinWithLoads { statements, loans_in_use, position };
+                let (pinned, update, loads): (_, _, Vec<_>) = self.client.keep_asking(request).await?;
+                *self.machine_loads.lock() = (!loads.is_empty()).then(|| (Instant::now(), loads.into()));
+                (pinned, update)
+            }
+            Some(position) => {
+                self.client.keep_asking(Request::PinAndPull { statements, loans_in_use, position }).await?
+            }
+            None => (self.client.keep_asking(Request::Pin { statements, loans_in_use }).await?, None),
         };
-        let request = Request::PinAndPull { statements, loans_in_use, position: position.clone() };
-        let (pinned, update): (Pinned, Option<Update>) = self.client.keep_asking(request).await?;
-        if let Some(update) = update {
+        if let Some((position, update)) = position.zip(update) {
             self.follower.offer(Offer { position, update, mark: pinned.mark });
             // The follower runs on this thread. If it goes first, the statements are woken once and not twice.
             tokio::task::yield_now().await;
         }
         Ok(pinned)
+    }
+
+    /// None unless some machine has lately been too busy.
+    pub fn machine_loads(&self) -> Option<Arc<[MachineLoad]>> {
+        self.machine_loads.lock().clone().filter(|(heard, _)| heard.elapsed() < timeouts::LOADS_LAST).map(|it| it.1)
     }
 
     /// Sends a request whose loss does no harm.

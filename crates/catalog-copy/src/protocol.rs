@@ -84,6 +84,10 @@ pub enum Request {
     ProposeBefore(Option<Moment>, Arc<Command>),
     /// From the leader to a standby, which answers once its disk has the log through this index. It needs `ClusterVersion::V10`.
     CopyThrough(u64),
+    /// As `PinAndPull`, or as `Pin` if it has no position, and then for a list of `MachineLoad`. It needs `ClusterVersion::V10`.
+    PinWithLoads { statements: usize, loans_in_use: usize, position: Option<Position> },
+    /// From the leader to any node, for an `Option<CoreTimes>`. It needs `ClusterVersion::V10`.
+    CoreTimes,
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -171,6 +175,7 @@ impl Request {
                 self,
                 Self::Pin { .. }
                     | Self::PinAndPull { .. }
+                    | Self::PinWithLoads { .. }
                     | Self::Propose(_)
                     | Self::ProposeBefore(..)
                     | Self::Renew { .. }
@@ -202,6 +207,8 @@ impl Request {
             Self::After(_, request) => request.service(),
             Self::Pin { .. }
             | Self::PinAndPull { .. }
+            | Self::PinWithLoads { .. }
+            | Self::CoreTimes
             | Self::Contains(_)
             | Self::CheckLeases { .. }
             | Self::Renew { .. }

@@ -83,6 +83,7 @@ impl Voter {
             never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,
+            never = self.balance_machines(node) => never,
             never = self.keep_voters(node) => never,
             never = self.resign_when_slow(node) => never,
         }

@@ -28,6 +28,7 @@ mod frame;
 mod known_bug;
 mod leader;
 mod leases;
+mod loads;
 mod log;
 mod log_file;
 mod log_tail;

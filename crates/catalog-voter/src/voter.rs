@@ -79,10 +79,17 @@ pub struct Office {
     pub leases: Leases,
     pub queue: Queue,
     pub judge: Judge,
+    pub balancer: health::Balancer,
     pub survey: Survey,
     pub safeguard: Safeguard,
     /// The learners that are behind: how far the log of each has come, and since when.
     pub lagging: BTreeMap<NodeId, (Option<LogId>, Instant)>,
+}
+
+/// The small commits that go to a node with its pin.
+fn offer(to: NodeId, position: &Position, pinned: &Pinned, feed: Option<Arc<SmallFeed>>) -> Option<Update> {
+    let is_near = pinned.mark.version.0.saturating_sub(position.version.0) <= OFFERED_VERSIONS;
+    feed.filter(|_| is_near)?.update(to, position, OFFERED_BYTES).filter(Update::is_only_inlined)
 }
 
 impl Voter {
@@ -240,9 +247,12 @@ impl Voter {
             }
             Request::PinAndPull { statements, loans_in_use, position } => {
                 let (pinned, feed) = self.pin(from, statements, loans_in_use).await?;
-                let is_near = pinned.mark.version.0.saturating_sub(position.version.0) <= OFFERED_VERSIONS;
-                let update = feed.filter(|_| is_near).and_then(|feed| feed.update(from, &position, OFFERED_BYTES));
-                Answer::done(&(pinned, update.filter(Update::is_only_inlined)))
+                Answer::done(&(&pinned, offer(from, &position, &pinned, feed)))
+            }
+            Request::PinWithLoads { statements, loans_in_use, position } => {
+                let (pinned, feed) = self.pin(from, statements, loans_in_use).await?;
+                let update = position.and_then(|position| offer(from, &position, &pinned, feed));
+                Answer::done(&(pinned, update, self.office.lock().balancer.loads()))
             }
             Request::Began { version, table } => {
                 // A voter that is behind would call a table unchanged that is not.
@@ -288,8 +298,10 @@ impl Voter {
             // A leader whose disk hangs cannot even record that it has been deposed. Its successor must hear this.
             Request::Evidence(_) if self.may_be_cut_off() => return None,
             Request::Evidence(evidence) => {
-                let judge = &mut self.office.lock().judge;
-                evidence.into_iter().for_each(|evidence| judge.hear(from, evidence));
+                let mut office = self.office.lock();
+                for evidence in evidence {
+                    office.without_excused(evidence, node).into_iter().for_each(|it| office.judge.hear(from, it));
+                }
                 Answer::done(&())
             }
             Request::After(..)
@@ -297,6 +309,7 @@ impl Voter {
             | Request::Bulletin(_)
             | Request::Leaving(_)
             | Request::Vitals
+            | Request::CoreTimes
             | Request::CopyThrough(_)
             | Request::TimeLink(_)
             | Request::Ballast => {
@@ -333,6 +346,7 @@ impl Voter {
         let tickets_lent = (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();
         // Logins and health checks pin too, and strangers must not be able to clear a slow node of its blame.
         (0..statements).for_each(|_| office.judge.count_statement());
+        office.balancer.count_statements(statements);
         Some((Pinned { mark, verdicts: office.judge.verdicts(), tickets_lent }, feed))
     }
 

@@ -88,6 +88,7 @@ impl Host {
                 Answer::done(&())
             }
             (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),
+            (Request::CoreTimes, _) => Answer::done(&self.node.core_gauge.get().and_then(|gauge| gauge())),
             (Request::TimeLink(from), _) => Answer::of(self.node.time_link(from).await),
             (Request::CopyThrough(index), _) => Answer::of(self.membership.copy_through(from, index).await),
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),

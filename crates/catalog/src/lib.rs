@@ -33,6 +33,7 @@ pub use catalog::{Catalog, unknown_outcome};
 pub use catalog_copy::{
     Class, HistoryMark, Needed, Snapshot, TicketLimits,
     claim::{Claim, Room},
+    node::CoreGauge,
     owner_of,
 };
 pub use catalog_state::Limits;

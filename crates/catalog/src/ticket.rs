@@ -9,12 +9,13 @@ use std::{
 };
 
 use catalog_copy::{
-    claim::{Claim, Class, TicketLimits, Word},
+    claim::{Claim, Class, Room, TicketLimits, Word},
     node::CatalogNode,
     protocol::Request,
 };
 use memory::TheNode;
 use model::{Error, NodeId, Result, SqlState};
+use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 use transport::{Channel, Service};
@@ -46,6 +47,8 @@ const LEADER_CHECK_EVERY: Duration = Duration::from_millis(200);
 pub struct Ticket {
     class: Class,
     group: Option<u8>,
+    /// For a loan that has yet to make its claim: the replica group that its query runs within.
+    loan_group: Option<Arc<Mutex<Option<u8>>>>,
     wanted_back: CancellationToken,
     _keeper: AbortOnDropHandle<()>,
 }
@@ -61,6 +64,11 @@ impl Ticket {
     /// The replica group that the leader has chosen for the query, if it asked for one.
     pub fn group(&self) -> Option<u8> {
         self.group
+    }
+
+    /// If this is a loan that lasts, the leader counts it only for this replica group.
+    pub fn confine_loan(&self, group: Option<u8>) {
+        self.loan_group.iter().for_each(|told| *told.lock() = group);
     }
 
     /// Completes when the holder has overstayed while others wait, if it said that it gives way.
@@ -83,7 +91,8 @@ impl Ticket {
     pub(crate) fn kept(node: Arc<CatalogNode>, claim: Claim, waiter: Option<Waiter>) -> Self {
         let (class, wanted_back) = (claim.class, CancellationToken::new());
         let keeper = Keeper { node, claim, waiter, wanted_back: wanted_back.clone() };
-        Self { class, group: None, wanted_back, _keeper: AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run())) }
+        let keeper = AbortOnDropHandle::new(memory::spawn(TheNode, keeper.run()));
+        Self { class, group: None, loan_group: None, wanted_back, _keeper: keeper }
     }
 }
 
@@ -106,14 +115,17 @@ impl Ticket {
     pub(crate) fn borrowed(node: Arc<CatalogNode>, user: &str, loan: impl Send + 'static) -> Self {
         let (class, wanted_back) = (Class::Short, CancellationToken::new());
         let (user, cancel) = (user.to_owned(), wanted_back.clone());
+        let group = Arc::<Mutex<Option<u8>>>::default();
+        let loan_group = Some(group.clone());
         let keeper = memory::spawn(TheNode, async move {
             sleep(LOAN_LASTS).await;
-            let claim = Claim::new(&user, class, true);
+            let room = group.lock().map_or(Room::Percent(0), |group| Room::InGroup { group, percent: 0 });
+            let claim = Claim { room, ..Claim::new(&user, class, true) };
             let keeper = Keeper { node, claim, waiter: None, wanted_back: cancel };
             drop(loan);
             keeper.run().await;
         });
-        Ticket { class, group: None, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
+        Ticket { class, group: None, loan_group, wanted_back, _keeper: AbortOnDropHandle::new(keeper) }
     }
 }
 

@@ -35,6 +35,16 @@ impl Catalog {
         self.node.until_unfit(patience, needs).await
     }
 
+    /// Lets the leader ask how busy this node's cores are. Only the first call counts.
+    pub fn gauge_cores_with(&self, gauge: crate::CoreGauge) {
+        self.node.core_gauge.get_or_init(|| gauge);
+    }
+
+    /// They come with each statement's snapshot. None unless some machine is too busy.
+    pub fn machine_loads(&self) -> Option<std::sync::Arc<[health::MachineLoad]>> {
+        self.node.machine_loads()
+    }
+
     /// The node that last answered as the leader.
     pub fn leader(&self) -> Option<NodeId> {
         self.node.client.leader()
@@ -116,7 +126,7 @@ impl Catalog {
         self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
 
-    /// A query has measured this node as far slower than the others, so later ones had better avoid it.
+    /// A query has measured this node as far slower than the others, so if another does too, later ones avoid it.
     pub fn name_straggler(&self, node: NodeId) {
         self.node.tell(Request::Evidence(vec![Evidence::Outrun(node)]));
     }

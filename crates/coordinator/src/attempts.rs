@@ -209,8 +209,8 @@ impl Run {
                 &self.scope.node.governor,
                 planned.planner.writes(),
             );
-            planned.replica_group().into_iter().for_each(|group| self.ticket.expect_in_group(group));
         }
+        self.ticket.expect_in_group(planned.replica_group());
         let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
         if let Ok(ticket) = timeout(kept_for, &mut admitted).await {

@@ -42,15 +42,16 @@ impl Run {
     pub(crate) fn plan_for_few_nodes(&self, query: &Query, goal: &Goal, all: &Assignments) -> Result<Option<Planned>> {
         let nodes = all.widest.owners().len();
         let is_allowed = !self.scope.settings.without.has(Technique::ReplicaGroups);
-        // Failover reasons about first replicas, and an attempt that has failed may need all the room that there is.
+        // An attempt that has failed may need all the room that there is.
         if nodes < LEAST_NODES || !is_allowed || !matches!(goal, Goal::Answer) || self.has_tried_a_group {
             return Ok(None);
         }
         let granted = self.ticket.group().and_then(|group| self.scope.node.groups_in_use.0.get(usize::from(group)));
         let group = granted.cloned().unwrap_or_else(|| self.least_busy_group(all));
-        let assignment = all.within(Some(*group))?;
+        let assignment = self.assign(goal, all, Some(*group))?;
         let spared_nodes = nodes.saturating_sub(assignment.owners().len()) as f64;
-        let mut planned = self.plan_on(query, goal, assignment)?;
+        let owners = all.name(&assignment, Some(*group))?;
+        let mut planned = self.plan_on(query, goal, assignment, owners)?;
         // A point plan is right under any assignment, and its light fetches choose few replicas by themselves.
         let fetches = planned.first_stage.as_ref().map(fetches_in).unwrap_or_default();
         let is_point_plan = !fetches.is_empty();

@@ -182,7 +182,8 @@ impl Run {
         let explain = |run: &Self| {
             let group = run.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
             run.scope.watched(|| {
-                let mut planner = run.planner(query.clone(), goal.clone(), all.within(group.as_deref().copied())?)?;
+                let mut planner =
+                    run.planner(query.clone(), goal.clone(), run.assign(&goal, &all, group.as_deref().copied())?)?;
                 group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
                 Ok(run.explained(&planner))
             })

@@ -7,7 +7,7 @@ use std::{
 };
 
 use catalog::Class;
-use executor::{Attempt, Ended, Finished, Judge, Terms};
+use executor::{Assignments, Attempt, Ended, Finished, Judge, Owners, Terms};
 use model::{
     Assignment, AttemptId, Distribution, Error, NodeId, Result, Table, TableId,
     alarm::{Alarm, Reading},
@@ -27,6 +27,8 @@ pub(crate) const MAX_STRAGGLERS: usize = 2;
 pub struct Planned {
     pub planner: Planner,
     pub(crate) first_stage: Option<Stage>,
+    /// How the other nodes learn of the planner's assignment.
+    pub(crate) owners: Owners,
     /// The replica group that it runs within, and that group's part of all nodes.
     pub(crate) group: Option<Arc<u8>>,
     pub(crate) share_of_nodes: f64,
@@ -37,9 +39,8 @@ pub struct Planned {
 }
 
 impl Planned {
-    /// `group` may also be the code of a reassignment, which runs on all nodes.
     pub(crate) fn replica_group(&self) -> Option<u8> {
-        self.group.as_deref().copied().filter(|&group| usize::from(group) < executor::REPLICA_GROUPS)
+        self.group.as_deref().copied()
     }
 
     /// Whether it is a point plan that takes less of any node than a place in the cluster's queue does of the leader.
@@ -65,17 +66,30 @@ impl Judge for Watching<'_> {
 impl Run {
     pub(crate) fn plan(&self, query: &Query, goal: &Goal, avoided: &[NodeId]) -> Result<Planned> {
         let all = self.scope.node.executor.assignments(&self.view.snapshot, avoided)?;
-        self.plan_for_few_nodes(query, goal, &all)?
-            .map_or_else(|| self.plan_on_all_nodes(query, goal, &all, avoided), Ok)
+        self.plan_for_few_nodes(query, goal, &all)?.map_or_else(|| self.plan_on_all_nodes(query, goal, &all), Ok)
     }
 
-    pub(crate) fn plan_on(&self, query: &Query, goal: &Goal, assignment: Arc<Assignment>) -> Result<Planned> {
+    /// Only a query leaves full machines. A write may last for longer than their loads do, and reaches all replicas anyway.
+    pub(crate) fn assign(&self, goal: &Goal, all: &Assignments, group: Option<u8>) -> Result<Arc<Assignment>> {
+        let loads = self.scope.node.catalog.machine_loads().filter(|_| matches!(goal, Goal::Answer));
+        all.choose(group, &self.view.snapshot, loads.as_deref(), self.id.0)
+    }
+
+    /// `owners` names the assignment.
+    pub(crate) fn plan_on(
+        &self,
+        query: &Query,
+        goal: &Goal,
+        assignment: Arc<Assignment>,
+        owners: Owners,
+    ) -> Result<Planned> {
         self.scope.watched(|| {
             let mut planner = self.planner(query.clone(), goal.clone(), assignment)?;
             let target = if let Goal::Write(table) = goal { Some(table.clone()) } else { None };
             Ok(Planned {
                 first_stage: planner.next_stage()?,
                 planner,
+                owners,
                 group: None,
                 share_of_nodes: 1.0,
                 tables: tables_read(query),
@@ -91,7 +105,7 @@ impl Run {
         input: Option<&Replay>,
         avoided: &[NodeId],
     ) -> Result<Finished> {
-        let Planned { mut planner, first_stage: mut next, group, tables, target, .. } = planned;
+        let Planned { mut planner, first_stage: mut next, owners, group, tables, target, .. } = planned;
         self.has_tried_a_group |= group.is_some();
         let kept = self.kept_work();
         let in_charge = kept.as_ref().map_or(&planner, |kept| &kept.planner);
@@ -99,7 +113,7 @@ impl Run {
         let _pins = self.hold_derived(in_charge.derived_used().to_vec()).await?;
         // A load's first ticket is a short one, however many rows may follow.
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
-        let mut attempt = self.start_attempt(class, avoided, group.as_deref().copied(), target.as_deref(), &tables)?;
+        let mut attempt = self.start_attempt(class, avoided, Some(owners), target.as_deref(), &tables)?;
         self.tables = tables;
         attempt.leaves_stragglers = input.is_none() && self.stragglers_avoided < MAX_STRAGGLERS;
         attempt.set_input(input.map(Replay::read));
@@ -176,7 +190,7 @@ impl Run {
         &mut self,
         class: Class,
         avoided: &[NodeId],
-        replica_group: Option<u8>,
+        owners: Option<Owners>,
         target: Option<&Table>,
         read: &[TableId],
     ) -> Result<Attempt> {
@@ -187,7 +201,7 @@ impl Run {
             history: self.scope.node.catalog.history(),
             uncommitted: self.view.uncommitted_in(read),
             avoided: avoided.to_vec(),
-            replica_group,
+            owners: owners.unwrap_or_default(),
             later_replicas: self.view.snapshot.later_replicas().to_vec(),
             class,
             write: target.cloned().zip(self.view.intent),

@@ -192,7 +192,9 @@ impl Attempt {
                     }
                 }
                 Up::Slow(suspect)
-                    if self.leaves_stragglers && reason.is_none() && self.participant.can_do_without(suspect.node) =>
+                    if self.leaves_stragglers
+                        && reason.is_none()
+                        && self.participant.is_worth_leaving(suspect.node) =>
                 {
                     inquiry = Some(branch.inquire(suspect).await?);
                 }

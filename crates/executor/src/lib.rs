@@ -10,6 +10,7 @@ mod child;
 mod client_rows;
 mod fetch;
 mod fragments;
+mod heirs;
 mod hold;
 pub mod kept;
 mod laps;
@@ -18,13 +19,13 @@ mod local_replicas;
 mod local_run;
 mod message;
 mod meter;
+mod owners;
 mod packing;
 mod padding;
 mod participant;
 mod partition_wise;
 mod pipeline;
 mod progress;
-mod reassignment;
 mod replica_groups;
 mod report;
 mod roaming;
@@ -50,10 +51,10 @@ pub use load::{Loads, MOST_HOT_SHARDS};
 use memory::{Account, Governor};
 pub use message::Terms;
 use model::{AttemptId, NodeId, Result};
+pub use owners::{Owners, usable_replicas};
 use parking_lot::Mutex;
 use participant::Participant;
 pub use progress::Progress;
-pub use reassignment::{Reassignment, usable_replicas};
 pub use replica_groups::{Assignments, REPLICA_GROUPS};
 use shards::Shards;
 use tokio::runtime::Handle;
@@ -88,11 +89,12 @@ struct ExecutorState {
 impl ExecutorState {
     fn assignments(&self, snapshot: &Snapshot, avoided: &[NodeId]) -> Result<Arc<Assignments>> {
         let (map, version) = (snapshot.shard_map(), snapshot.cluster_version());
-        if let Some(last) = self.last_assignments.lock().as_ref().filter(|last| last.follow_from(map, avoided, version))
-        {
-            return Ok(last.clone());
-        }
-        let assignments = Arc::new(Assignments::new(map, avoided, version)?);
+        let last = self.last_assignments.lock().clone().filter(|last| last.follow_from(map, version));
+        let assignments = match last {
+            Some(last) if last.avoided() == avoided => return Ok(last),
+            Some(last) => Arc::new(last.avoiding(avoided)?),
+            None => Arc::new(Assignments::new(map, avoided, version)?),
+        };
         *self.last_assignments.lock() = Some(assignments.clone());
         Ok(assignments)
     }

@@ -17,7 +17,7 @@ use model::{
 use serde::{Deserialize, Serialize};
 use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{alarm::Overrun, laps::Laps, meter::Usage, report::Report, straggler::Pace};
+use crate::{Owners, alarm::Overrun, laps::Laps, meter::Usage, report::Report, straggler::Pace};
 
 /// A stage with a huge list of values or keys fits, and garbage cannot make us allocate more.
 const MAX_ORDERS_BYTES: usize = 64 << 20;
@@ -86,8 +86,7 @@ pub struct Terms {
     pub uncommitted: Vec<Change>,
     /// Nodes that own no shard in this attempt.
     pub avoided: Vec<NodeId>,
-    /// The one whose nodes own the shards. Without one, all nodes do. It may also be the code of a `Reassignment`.
-    pub replica_group: Option<u8>,
+    pub owners: Owners,
     /// Replicas that were made after `version`, for shards whose replicas of that time are all out of reach.
     pub later_replicas: Vec<(model::ShardId, model::Replica)>,
     pub class: Class,

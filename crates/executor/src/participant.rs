@@ -60,7 +60,7 @@ impl Participant {
         account: Account,
         listings: Option<Reservation>,
     ) -> Result<Arc<Self>> {
-        let assignment = node.assignments(&snapshot, &terms.avoided)?.within(terms.replica_group)?;
+        let assignment = node.assignments(&snapshot, &terms.avoided)?.named(&terms.owners)?;
         node.shards.suspect(&terms.avoided);
         if terms.class == Class::Short {
             node.governor.note_short_statement();
@@ -95,9 +95,10 @@ impl Participant {
         Some(Pace { node: self.me(), slowdown, has_spilled: self.account.spilled_bytes() > 0 })
     }
 
-    /// Whether the node owns shards, and other replicas could take all of them.
-    pub fn can_do_without(&self, node: NodeId) -> bool {
+    /// Whether a slow node owns shards, and other replicas could take all of them. On a crowded machine, the next would be as slow.
+    pub fn is_worth_leaving(&self, node: NodeId) -> bool {
         self.assignment.owners().contains(&node)
+            && !self.node.catalog.machine_loads().is_some_and(|loads| self.snapshot.is_on_crowded_machine(node, &loads))
             && Assignment::new(self.snapshot.shard_map(), &[&self.terms.avoided[..], &[node]].concat()).is_ok()
     }
 

@@ -9,8 +9,15 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use catalog::Snapshot;
+use health::MachineLoad;
 use itertools::Itertools;
 use model::{Assignment, ClusterVersion, Error, NodeId, Result, ShardMap};
+
+use crate::{
+    heirs::{self, Grain},
+    owners::{self, Owners},
+};
 
 pub const REPLICA_GROUPS: usize = 3;
 
@@ -21,32 +28,85 @@ pub struct Assignments {
     version: ClusterVersion,
     /// Each shard on its first replica, which spreads them over all nodes.
     pub widest: Arc<Assignment>,
-    groups: OnceLock<[Arc<Assignment>; REPLICA_GROUPS]>,
+    /// The same, with the avoided nodes' shards on as many heirs as can be.
+    spread: OnceLock<Arc<Assignment>>,
+    /// They take a millisecond to find, and do not depend on the avoided nodes.
+    members: Arc<OnceLock<[Vec<NodeId>; REPLICA_GROUPS]>>,
+    groups: [OnceLock<Arc<Assignment>>; REPLICA_GROUPS],
 }
 
 impl Assignments {
     pub(crate) fn new(map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> Result<Self> {
-        let widest = Arc::new(Assignment::new(map, avoided)?);
-        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), version, widest, groups: OnceLock::new() })
+        let (widest, (spread, members, groups)) = (Arc::new(Assignment::new(map, avoided)?), Default::default());
+        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), version, widest, spread, members, groups })
     }
 
-    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> bool {
-        Arc::ptr_eq(&self.map, map) && self.avoided == avoided && self.version == version
+    pub(crate) fn avoiding(&self, avoided: &[NodeId]) -> Result<Self> {
+        Ok(Self { members: self.members.clone(), ..Self::new(&self.map, avoided, self.version)? })
+    }
+
+    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, version: ClusterVersion) -> bool {
+        Arc::ptr_eq(&self.map, map) && self.version == version
+    }
+
+    pub fn avoided(&self) -> &[NodeId] {
+        &self.avoided
     }
 
     pub fn within(&self, group: Option<u8>) -> Result<Arc<Assignment>> {
-        let Some(group) = group else { return Ok(self.widest.clone()) };
-        if let Some(reassignment) = crate::Reassignment::of_code(group) {
-            return Ok(Arc::new(reassignment.apply(&self.widest, &self.map, &self.avoided)));
+        let Some(group) = group.map(usize::from) else { return Ok(self.widest.clone()) };
+        let known = self.groups.get(group).ok_or_else(|| Error::internal("there is no such replica group"))?;
+        let members = || self.members.get_or_init(|| members(&self.map, self.version >= ClusterVersion::V9));
+        Ok(known.get_or_init(|| Arc::new(self.among(&members()[group]))).clone())
+    }
+
+    /// The best assignment for a statement in this group, or on all nodes. The `seed` rounds the shares of the `loads`.
+    pub fn choose(
+        &self,
+        group: Option<u8>,
+        snapshot: &Snapshot,
+        loads: Option<&[MachineLoad]>,
+        seed: u64,
+    ) -> Result<Arc<Assignment>> {
+        let mut usual = self.within(group)?;
+        if self.version < ClusterVersion::V10 {
+            return Ok(usual);
         }
-        let members = || members(&self.map, self.version >= ClusterVersion::V9);
-        let groups = self.groups.get_or_init(|| members().map(|members| Arc::new(self.among(members))));
-        groups.get(usize::from(group)).cloned().ok_or_else(|| Error::internal("there is no such replica group"))
+        let host_of = |node| snapshot.member(node).map(|member| member.address.ip());
+        if group.is_none() && !self.avoided.is_empty() {
+            usual = self.spread.get_or_init(|| heirs::spread(&usual, &self.map, &self.avoided, host_of).into()).clone();
+        }
+        let Some(loads) = loads else { return Ok(usual) };
+        let machine_of = |host| loads.binary_search_by_key(&host, |load| load.host).ok();
+        let members = snapshot.members().iter();
+        let mut nodes = Vec::from_iter(members.filter_map(|it| Some((it.id, machine_of(it.address.ip())?))));
+        // A voter's own threads have the most other work, and every commit waits for them.
+        nodes.sort_by_key(|(node, _)| !snapshot.voters().contains(node));
+        let grain = if group.is_some() { Grain::Nodes } else { Grain::Shards };
+        Ok(heirs::relieve(&usual, (&self.map, &self.avoided), (loads, &nodes), grain, seed).into())
+    }
+
+    /// How to tell the other nodes of an assignment that differs little from the group's.
+    pub fn name(&self, assignment: &Assignment, group: Option<u8>) -> Result<Owners> {
+        Owners::naming(assignment, group, &*self.within(group)?, &self.map)
+    }
+
+    pub(crate) fn named(&self, owners: &Owners) -> Result<Arc<Assignment>> {
+        match owners {
+            Owners::FirstReplicas => self.within(None),
+            &Owners::Group(group) => match owners::by_older_code(group, &self.widest, &self.map, &self.avoided) {
+                Some(assignment) => Ok(assignment.into()),
+                None => self.within(Some(group)),
+            },
+            Owners::Except { group, shards } => {
+                Ok(owners::with_exceptions(&*self.within(*group)?, shards, &self.map, &self.avoided)?.into())
+            }
+        }
     }
 
     /// A shard whose replicas among the `members` are all avoided keeps its usual owner.
-    fn among(&self, members: Vec<NodeId>) -> Assignment {
-        let usable = members.into_iter().filter(|node| !self.avoided.contains(node));
+    fn among(&self, members: &[NodeId]) -> Assignment {
+        let usable = members.iter().copied().filter(|node| !self.avoided.contains(node));
         let mut loads: BTreeMap<_, _> = usable.map(|node| (node, 0)).collect();
         self.widest.with_owners(|position, usual| {
             let holders = self.map.shards[position].replicas.iter().map(|replica| replica.node);

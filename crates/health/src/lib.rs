@@ -9,10 +9,13 @@
 //!   that is not well a [`Verdict`]. Statements get the verdicts with their snapshots. What statements that are already
 //!   running must know goes to every monitor in a [`Bulletin`].
 //!
+//! Beside the judge, the leader has the [`Balancer`], which finds the machines that are well but too busy.
+//!
 //! A node is always compared with its peers, since it is no use to avoid one when the others are as slow. And a verdict
 //! is only advice on whom to ask and how long to wait: no answer depends on it, nor how many replicas a write needs.
 //! Work that cannot go around a node uses it until its [`Condition`] says that its progress has stopped.
 
+mod balancer;
 mod evidence;
 mod judge;
 #[cfg(test)]
@@ -24,6 +27,7 @@ mod monitor;
 mod verdict;
 mod vitals;
 
+pub use balancer::{Balancer, CoreTimes, MachineLoad};
 pub use evidence::Evidence;
 pub use judge::{Action, Judge, LinkTest, LinkTimes, Member};
 pub use lateness::Arrivals;

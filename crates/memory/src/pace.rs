@@ -83,6 +83,8 @@ pub struct PaceMeter {
 struct Stretches {
     ended: Option<Stretch>,
     current: Stretch,
+    /// The attempt's age at the end of the last turn.
+    last_turn: Duration,
 }
 
 /// Successive turns.
@@ -101,17 +103,15 @@ impl Default for PaceMeter {
 
 impl PaceMeter {
     pub fn add_turn(&self, cpu: Duration, took: Duration) {
-        if self.stretches.lock().add(cpu, took, || self.started.elapsed()) {
+        if self.stretches.lock().add(cpu, took, self.started.elapsed()) {
             self.bell.notify_waiters();
         }
     }
 
-    /// How many times longer the latest work took than it would have with a core to itself.
+    /// How many times longer the latest work took than it would have with a core to itself. None if that work is older than
+    /// another node's slowness would have to be, since the whole machine may have become busy meanwhile.
     pub fn slowdown(&self) -> Option<f32> {
-        let Stretches { ended, current } = *self.stretches.lock();
-        // The worse of the two, so that a node is not taken for fast when an overload has only just begun.
-        let current = (current.length() >= LEAST_MEASURED).then_some(current);
-        ended.into_iter().chain(current).map(Stretch::slowdown).reduce(f32::max)
+        self.stretches.lock().slowdown(self.started.elapsed())
     }
 
     pub async fn until_slow(&self) {
@@ -119,9 +119,28 @@ impl PaceMeter {
     }
 }
 
+/// For how long a node must have been slow, in an attempt of this age.
+fn slow_for(age: Duration) -> Duration {
+    TOLD_AFTER.max(age / AGE_DIVISOR)
+}
+
 impl Stretches {
+    fn slowdown(&self, age: Duration) -> Option<f32> {
+        // The worse of the two, so that a node is not taken for fast when an overload has only just begun.
+        let current = (self.current.length() >= LEAST_MEASURED).then_some(self.current);
+        self.ended.into_iter().chain(current).map(Stretch::slowdown).reduce(f32::max).filter(|_| !self.are_stale(age))
+    }
+
+    fn are_stale(&self, age: Duration) -> bool {
+        age.saturating_sub(self.last_turn) > slow_for(age)
+    }
+
     /// Says whether a slow stretch has now lasted long enough to be told.
-    fn add(&mut self, cpu: Duration, took: Duration, age: impl FnOnce() -> Duration) -> bool {
+    fn add(&mut self, cpu: Duration, took: Duration, age: Duration) -> bool {
+        if self.are_stale(age.saturating_sub(took)) {
+            *self = Self::default();
+        }
+        self.last_turn = age;
         let current = &mut self.current;
         (current.cpu, current.took) = (current.cpu + cpu, current.took + took);
         current.longest_delay = current.longest_delay.max(took.saturating_sub(cpu));
@@ -129,7 +148,7 @@ impl Stretches {
             return false;
         }
         let is_slow = current.slowdown() >= LEAST_SLOWDOWN;
-        let is_told = is_slow && current.length() >= TOLD_AFTER.max(age() / AGE_DIVISOR);
+        let is_told = is_slow && current.length() >= slow_for(age);
         if is_told || !is_slow {
             self.ended = Some(std::mem::take(current));
         }
@@ -158,7 +177,7 @@ mod tests {
         let add = |&(cpu, took)| {
             let [cpu, took] = [cpu, took].map(Duration::from_millis);
             age += took;
-            stretches.add(cpu, took, || age).then_some(age.as_millis())
+            stretches.add(cpu, took, age).then_some(age.as_millis())
         };
         turns.iter().filter_map(add).collect()
     }
@@ -176,6 +195,17 @@ mod tests {
             !told(&[(1, at_equal_turns(cpu, took, waited).as_millis() as u64); 2000]).is_empty()
         };
         assert_eq!([is_told(10, 9), is_told(10, 0), is_told(100, 99)], [false, true, true]);
+    }
+
+    #[test]
+    fn only_work_that_was_done_while_a_suspect_was_slow_gives_a_pace() {
+        let (mut stretches, millis) = (Stretches::default(), Duration::from_millis);
+        (1..=900).for_each(|age| _ = stretches.add(millis(1), millis(1), millis(age)));
+        assert_eq!([1800, 2000].map(|age| stretches.slowdown(millis(age))), [Some(1.0), None]);
+        stretches.add(millis(1), millis(1), millis(30_000));
+        assert_eq!(stretches.slowdown(millis(30_000)), None, "one new turn does not freshen old ones");
+        (1..=900).for_each(|age| _ = stretches.add(millis(1), millis(1), millis(30_000 + age)));
+        assert_eq!([40_000, 42_000].map(|age| stretches.slowdown(millis(age))), [Some(1.0), None]);
     }
 
     #[test]

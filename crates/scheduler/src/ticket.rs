@@ -35,6 +35,8 @@ pub struct AdmissionTicket {
     /// Whatever its plan says, it has shown that it is not short.
     overstayed: bool,
     room: Room,
+    /// For the next wait.
+    planned_group: Option<u8>,
     /// Counted in late tries.
     tries_alone: usize,
     /// Its transaction writes.
@@ -54,7 +56,18 @@ impl AdmissionTicket {
         is_writer: bool,
     ) -> Self {
         let (room, needs) = (Room::Percent(0), Some(snapshot.clone()));
-        Self { catalog, user, workers, granted: lent, overstayed: false, room, tries_alone: 0, is_writer, needs }
+        Self {
+            catalog,
+            user,
+            workers,
+            granted: lent,
+            overstayed: false,
+            room,
+            planned_group: None,
+            tries_alone: 0,
+            is_writer,
+            needs,
+        }
     }
 
     /// By the latest catalog, so that an open transaction cannot keep its user in a better group.
@@ -73,13 +86,10 @@ impl AdmissionTicket {
         }
     }
 
-    /// After `expect`, for a query that needs all that only on the nodes of one replica group.
-    pub fn expect_in_group(&mut self, group: u8) {
-        if let Room::Percent(percent) = self.room
-            && self.catalog.latest().cluster_version() >= ClusterVersion::V9
-        {
-            self.room = Room::InGroup { group, percent };
-        }
+    /// Says which replica group the plan runs within, if any. Its ticket and its room then count only on those nodes.
+    pub fn expect_in_group(&mut self, group: Option<u8>) {
+        self.planned_group = group.filter(|_| self.catalog.latest().cluster_version() >= ClusterVersion::V9);
+        self.granted.iter().for_each(|ticket| ticket.confine_loan(self.planned_group));
     }
 
     /// The replica group that the ticket in hand is for.
@@ -102,7 +112,7 @@ impl AdmissionTicket {
         may_help
     }
 
-    fn claim(&self, class: Class, can_pause: bool) -> Claim {
+    fn claim(&self, class: Class, can_pause: bool, group: Option<u8>) -> Claim {
         let (mut claim, tenant) = (Claim::new(&self.user, class, class == Class::Short || can_pause), self.tenant());
         match class {
             Class::Short => {
@@ -112,6 +122,9 @@ impl AdmissionTicket {
                 }
             }
             Class::Heavy => (claim.tenant, claim.room) = (tenant, self.room),
+        }
+        if let (Room::Percent(percent), Some(group)) = (claim.room, group) {
+            claim.room = Room::InGroup { group, percent };
         }
         claim
     }
@@ -128,6 +141,7 @@ impl AdmissionTicket {
 
     /// A short statement gives way when it is asked to, and a heavy one only if it `can_pause`.
     pub async fn wait(&mut self, class: Class, can_pause: bool) -> Result<&Ticket> {
+        let group = self.planned_group.take();
         let held = self.granted.take().filter(|ticket| ticket.class() == class);
         let ticket = match held {
             Some(ticket) => ticket,
@@ -139,7 +153,7 @@ impl AdmissionTicket {
                 let asked = Instant::now();
                 let ticket = tokio::select! {
                     biased;
-                    ticket = self.catalog.ticket(self.claim(class, can_pause)) => ticket?,
+                    ticket = self.catalog.ticket(self.claim(class, can_pause, group)) => ticket?,
                     error = Box::pin(stalled_in_queue(&self.catalog, self.needs.as_deref())) => return Err(error),
                 };
                 if self.room.is_alone() {

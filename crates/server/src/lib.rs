@@ -13,6 +13,7 @@ mod tls;
 pub use admin::{Recovery, appoint_admin, write_off};
 pub use catalog::Start;
 pub use executor::Workers;
+pub use health::CoreTimes;
 pub use model::Error;
 pub use node::{ClientThreads, Config, Server, assemble};
 pub use probes::{Pool, ProbedThreads};

@@ -3,7 +3,7 @@
 
 use std::{convert::Infallible, pin::pin, time::Duration};
 
-use catalog::Catalog;
+use catalog::{Catalog, CoreGauge};
 use health::{Monitor, Resource, Wake};
 use memory::{FileCalls, TheNode};
 use model::NodeId;
@@ -42,10 +42,14 @@ pub struct ProbedThreads {
     pub pools: Vec<Pool>,
     /// These have no other work, so what delays them is the disk or the CPU, and never a queue.
     pub idle: Handle,
+    /// For the cores that all of them run on, if the system tells how busy those are.
+    pub cores: Option<CoreGauge>,
 }
 
 /// Call it on the runtime that serves other nodes' calls.
-pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, ProbedThreads { pools, idle }: ProbedThreads) {
+pub fn start(transport: &Transport, catalog: &Catalog, shards: &Shards, probed: ProbedThreads) {
+    let ProbedThreads { pools, idle, cores } = probed;
+    cores.into_iter().for_each(|gauge| catalog.gauge_cores_with(gauge));
     let (io, health) = (transport.io_runtime(), transport.health());
     let threads = |name: &str| Resource::Threads(name.into());
     memory::spawn_on(&idle, TheNode, probe_cpu(health.clone()));

@@ -7,6 +7,7 @@ use std::{
 };
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use server::CoreTimes;
 
 use crate::{cgroup, size::Size};
 
@@ -18,6 +19,30 @@ const OPEN_FILES: u64 = 1 << 20;
 
 pub fn cores() -> usize {
     thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Of the cores that this process may run on, whoever has used them. Only Linux tells.
+pub fn core_times() -> Option<CoreTimes> {
+    core_times_in(&fs::read_to_string("/proc/stat").ok()?, &fs::read_to_string("/proc/self/status").ok()?)
+}
+
+fn core_times_in(stat: &str, status: &str) -> Option<CoreTimes> {
+    let range = |text: &str| {
+        let (first, last) = text.split_once('-').unwrap_or((text, text));
+        Some(first.parse::<usize>().ok()?..=last.parse().ok()?)
+    };
+    let allowed = status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:"))?;
+    let allowed: Vec<_> = allowed.trim().split(',').map(range).collect::<Option<_>>()?;
+    let mut times = CoreTimes::default();
+    for (core, ticks) in stat.lines().filter_map(|line| line.strip_prefix("cpu")?.split_once(' ')) {
+        if core.parse().is_ok_and(|core| allowed.iter().any(|range| range.contains(&core))) {
+            let ticks: Vec<u64> = ticks.split(' ').map(|it| it.parse().ok()).collect::<Option<_>>()?;
+            let [user, nice, system, idle, disk_wait, interrupts, soft_interrupts, stolen] = *ticks.first_chunk()?;
+            times.busy += user + nice + system + interrupts + soft_interrupts + stolen;
+            times.idle += idle + disk_wait;
+        }
+    }
+    Some(times)
 }
 
 /// The machine's memory, or what the process's cgroups allow if that is less.
@@ -55,6 +80,14 @@ mod tests {
             [("/proc/meminfo", "MemTotal: 1 kB"), ("/proc/self/cgroup", cgroup), ("/proc/self/mountinfo", mounts)];
         let find = |path: &Path| own.iter().chain(files).find(|file| Path::new("/sys/fs/cgroup").join(file.0) == path);
         memory_by(|path| find(path).map_or("", |file| file.1).into()).0
+    }
+
+    #[test]
+    fn only_the_cores_that_the_process_may_use_count_and_stolen_time_is_busy() {
+        let core = |name: &str| format!("cpu{name} 1 2 4 100 200 8 16 32 1 1\n");
+        let stat = [" ", "0", "1", "2", "3", "10"].map(core).concat() + "intr 5 0\n";
+        let times = core_times_in(&stat, "Cpus_allowed:\t406\nCpus_allowed_list:\t1-2,10\n");
+        assert_eq!((times, core_times_in(&stat, "")), (Some(CoreTimes { busy: 189, idle: 900 }), None));
     }
 
     #[test]

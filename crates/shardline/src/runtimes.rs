@@ -143,7 +143,7 @@ impl Runtimes {
         let pools =
             [("control", control), ("listener", listener), ("session", session), ("short", short), ("heavy", heavy)];
         let pools = pools.map(|(name, runtime)| (name, runtime.handle().clone())).into();
-        ProbedThreads { pools, idle: probe.handle().clone() }
+        ProbedThreads { pools, idle: probe.handle().clone(), cores: Some(Box::new(crate::machine::core_times)) }
     }
 
     pub fn run<T>(self, node: impl Future<Output = T>) -> T {

@@ -27,6 +27,7 @@ mod disk;
 mod drains;
 mod first_node;
 mod forgetting;
+mod full_machines;
 mod growth;
 mod history;
 mod history_at_risk;

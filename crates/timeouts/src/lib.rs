@@ -267,6 +267,12 @@ pub const LATENESS_WINDOW: Duration = seconds(30);
 /// A straggler's first quarantine.
 pub const STRAGGLER_QUARANTINE: Duration = seconds(60);
 
+/// While statements come, the leader asks each machine this often how busy it is.
+pub const LOADS_EVERY: Duration = seconds(1);
+
+/// A node goes by the machines' loads that came with its last snapshot for this long.
+pub const LOADS_LAST: Duration = seconds(10);
+
 /// A complaint of lost packets counts for a few of the nodes' ticks, each of which looks at only some connections.
 pub const PACKET_LOSS_WINDOW: Duration = seconds(2);
 

@@ -461,6 +461,11 @@ impl Snapshot {
         members.binary_search_by_key(&id, |member| member.id).ok().map(|position| &members[position])
     }
 
+    pub fn is_on_crowded_machine(&self, node: NodeId, loads: &[health::MachineLoad]) -> bool {
+        let host = self.member(node).map(|member| member.address.ip());
+        loads.iter().any(|load| Some(load.host) == host && load.is_crowded())
+    }
+
     /// Whether the node's present process is the one that confirmed files to a node which had reached `confirmed`.
     pub fn upholds(&self, node: NodeId, confirmed: Version) -> bool {
         self.started(node).upholds(self.member(node), confirmed)

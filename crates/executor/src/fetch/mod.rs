@@ -88,7 +88,9 @@ pub fn open(
     let terms = &run.participant.terms;
     // A node forgets a call at once, and must not take that for the end of the attempt.
     let id = AttemptId { number: !terms.id.number, ..terms.id };
-    let terms = Terms { id, uncommitted: Vec::new(), write: None, inline_bytes: 0, ..terms.clone() };
+    // A call names its splits, so it needs no owners.
+    let owners = crate::Owners::FirstReplicas;
+    let terms = Terms { id, uncommitted: Vec::new(), owners, write: None, inline_bytes: 0, ..terms.clone() };
     let stage = Stage { jobs: vec![Job { plan: input.clone(), nodes: Nodes::Owners, sink: Sink::Answer }] };
     let tree = exchange::CountingTree { root: run.participant.me(), depth: 0 };
     let orders = Orders { terms, run: RunId::default(), tree, stage, alarms: Vec::new(), held: Vec::new() };

@@ -81,7 +81,7 @@ impl Cluster {
             history: catalog.history(),
             uncommitted: Vec::new(),
             avoided: Vec::new(),
-            replica_group: None,
+            owners: Default::default(),
             later_replicas: Vec::new(),
             class: Class::Heavy,
             tenant: Some(model::Tenant::ungrouped("ann")),

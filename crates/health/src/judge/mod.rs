@@ -68,7 +68,7 @@ impl Judge {
             Evidence::Silent(nodes) => nodes.into_iter().for_each(|node| self.reachability.accuse_of_silence(node)),
             Evidence::PacketLoss(nodes) => self.links.complain(from, &nodes, now),
             Evidence::Late { nodes, took } => self.stragglers.complain(&nodes, took, self.member_count, now),
-            Evidence::Outrun(node) => self.stragglers.quarantine(node, self.member_count, now),
+            Evidence::Outrun(node) => self.stragglers.accuse(node, self.member_count, now),
             Evidence::Vitals(readings) => self.progress.hear(from, readings, now),
             Evidence::Starting => {
                 self.reachability.clear(from);

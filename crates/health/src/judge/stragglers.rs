@@ -25,6 +25,9 @@ const STRAGGLER_OCCASIONS: usize = 3;
 /// late this many times as often as its peers. They are represented by the worst that there is no room to quarantine.
 const TIMES_THE_PEERS: usize = 4;
 
+/// Queries that measure a node as slow within this time of each other may all have met one burst of work.
+const OUTRUN_OCCASION: Duration = Duration::from_secs(2);
+
 /// Of the complaints within `LATENESS_WINDOW`, the latest so many count.
 const MAX_COMPLAINTS: usize = 8192;
 
@@ -38,6 +41,8 @@ pub struct Stragglers {
     complaints: VecDeque<(Duration, NodeId)>,
     /// How often each node occurs in `complaints`.
     counts: BTreeMap<NodeId, usize>,
+    /// When a query first measured each of these as slow, within the length of a quarantine.
+    outrun: BTreeMap<NodeId, Duration>,
 }
 
 struct Suspect {
@@ -81,7 +86,16 @@ impl Stragglers {
         }
     }
 
-    pub fn quarantine(&mut self, node: NodeId, members: usize, now: Duration) {
+    /// A query has measured the node as far slower than the others, and has left it. Once may be chance, unless the node has
+    /// lately been in quarantine.
+    pub fn accuse(&mut self, node: NodeId, members: usize, now: Duration) {
+        let first = *self.outrun.entry(node).or_insert(now);
+        if now - first >= OUTRUN_OCCASION || self.quarantines.contains_key(&node) {
+            self.quarantine(node, members, now);
+        }
+    }
+
+    fn quarantine(&mut self, node: NodeId, members: usize, now: Duration) {
         if self.may_quarantine(node, members, now) {
             let doublings = self.quarantines.get(&node).map_or(0, |last| MOST_DOUBLINGS.min(last.doublings + 1));
             let length = STRAGGLER_QUARANTINE * (1 << doublings);
@@ -106,6 +120,7 @@ impl Stragglers {
 
     pub fn tick(&mut self, now: Duration) {
         self.quarantines.retain(|_, quarantine| now < quarantine.ends + QUARANTINE_FORGOTTEN_AFTER);
+        self.outrun.retain(|_, first| now - *first < STRAGGLER_QUARANTINE);
         self.forget_complaints(now);
     }
 

@@ -271,6 +271,16 @@ fn quarantines_grow_while_a_node_stays_slow_and_are_forgotten_when_it_recovers()
 }
 
 #[test]
+fn a_node_that_is_outrun_is_quarantined_only_on_a_second_occasion() {
+    let mut court = Court::new(4, 1);
+    for wait in [1.0, 70.0, 5.0, 70.0, 1.0] {
+        court.judge.hear(NodeId(0), Evidence::Outrun(NodeId(1)));
+        court.pass(wait);
+    }
+    assert_eq!(court.transcript(), ["76.1 n1 Straggler", "136 n1 well", "146.1 n1 Straggler"]);
+}
+
+#[test]
 fn statements_that_ran_at_once_count_as_one_occasion() {
     let mut court = Court::new(4, 1);
     for _ in 0..3 {

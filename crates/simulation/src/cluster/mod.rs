@@ -235,7 +235,11 @@ impl Cluster {
             backstop: None,
             spill_bytes: Some(1 << 30),
             workers: process.runtime.block_on(async { server::Workers::current() }),
-            probed: server::ProbedThreads { pools: Vec::new(), idle: process.runtime.handle().clone() },
+            probed: server::ProbedThreads {
+                pools: Vec::new(),
+                idle: process.runtime.handle().clone(),
+                cores: crate::full_machines::gauge(machine),
+            },
             threads: 1,
             policy: self.policy,
             tls: None,
@@ -548,5 +552,5 @@ impl Cluster {
 }
 
 fn address(machine: usize) -> SocketAddr {
-    ([10, 0, 0, 1], machine as u16).into()
+    ([10, 0, crate::full_machines::own_host(machine), 1], machine as u16).into()
 }
