@@ -68,6 +68,21 @@ def starved_leader(cluster, victim, rng):
     yield from starved(cluster, cluster.leader(), rng)
 
 
+def full_machine(cluster, victim, rng):
+    """It has one core, and shares that with a busy loop. So queries read a growing share of its shards elsewhere."""
+    cores = os.sched_getaffinity(0)
+    core = rng.choice(sorted(cores))
+    shell(f"taskset --all-tasks --pid --cpu-list {core} {victim.process.pid} > /dev/null || true")  # A thread may just end.
+    loop = subprocess.Popen(["taskset", "--cpu-list", str(core), sys.executable, "-c", "while True: pass"])
+    try:
+        yield []  # It must go on serving.
+    finally:
+        loop.kill()
+        loop.wait()
+        if victim.is_running():
+            shell(f"taskset --all-tasks --pid --cpu-list {','.join(map(str, cores))} {victim.process.pid} > /dev/null || true")
+
+
 def large_packets_lost(cluster, victim, rng):
     """On all links of one node, as with a wrong MTU."""
     others = cluster.others(victim)
@@ -125,3 +140,4 @@ def full_disk_of_busy_leader(cluster, victim, rng):
 
 
 STALLS = [starved, starved_leader, large_packets_lost, large_packets_of_leader_lost, most_disks_hung, full_disk_of_busy_leader]
+STALLS += [full_machine]
