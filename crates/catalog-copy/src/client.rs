@@ -81,8 +81,24 @@ impl Client {
 
     /// Fails with `NODE_UNAVAILABLE` if there was no answer before the caller's deadline, and otherwise with the catalog's refusal.
     pub async fn ask<T: DeserializeOwned>(&self, request: Request) -> Result<T> {
-        let deadline = Deadline::current();
-        deadline.wait_for(Box::pin(deadline.clone().within(self.keep_asking(request)))).await.ok_or_else(no_majority)?
+        let (deadline, is_proposal) = (Deadline::current(), request.is_proposal());
+        let answer = Box::pin(deadline.clone().within(self.keep_asking(request)));
+        if is_proposal {
+            deadline.wait_for(answer).await.ok_or_else(no_majority)?
+        } else {
+            self.wait_for(answer).await?
+        }
+    }
+
+    /// Waits for the catalog until the caller's deadline. A statement may have spent that on other troubles. A catalog
+    /// that has kept nobody waiting then still gets a moment, and is not blamed for them.
+    pub async fn wait_for<T>(&self, answer: impl Future<Output = T>) -> Result<T> {
+        let (began, mut answer) = (Instant::now(), pin!(answer));
+        if let Some(answer) = Deadline::current().wait_for(&mut answer).await {
+            return Ok(answer);
+        }
+        let waited = began.elapsed().max(self.leaderless_for());
+        timeout(timeouts::LEAST_CATALOG_WAIT.saturating_sub(waited), answer).await.map_err(|_| no_majority())
     }
 
     /// As `ask`, without a deadline.

@@ -23,12 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    HistoryMark, Snapshot,
-    client::{Client, no_majority},
-    directory::Directory,
-    mirror::Mirror,
-    offer::Offer,
-    protocol::Request,
+    HistoryMark, Snapshot, client::Client, directory::Directory, mirror::Mirror, offer::Offer, protocol::Request,
 };
 
 /// After an update of nothing but inlined commits, the next waits this long unless somebody needs it.
@@ -220,7 +215,7 @@ impl Follower {
     }
 
     /// Waits until the feed is complete through `version`.
-    pub async fn reach(&self, version: Version) -> Result<()> {
+    pub async fn reach(&self, version: Version, client: &Client) -> Result<()> {
         if self.version() < version {
             self.want(version, version);
             let (deadline, mut changes) = (Deadline::current(), self.changes());
@@ -233,7 +228,7 @@ impl Follower {
                     }
                 }
             };
-            deadline.wait_for(reached).await.ok_or_else(no_majority)?;
+            client.wait_for(reached).await?;
         }
         Ok(())
     }

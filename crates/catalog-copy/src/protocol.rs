@@ -84,6 +84,8 @@ pub enum Request {
     ProposeBefore(Option<Moment>, Arc<Command>),
     /// From the leader to a standby, which answers once its disk has the log through this index. It needs `ClusterVersion::V10`.
     CopyThrough(u64),
+    /// From the leader to every node: these answer again. It needs `ClusterVersion::V10`.
+    Returned(Vec<NodeId>),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -209,6 +211,7 @@ impl Request {
             | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
+            | Self::Returned(_)
             | Self::Leaving(_)
             | Self::Vitals
             | Self::Gauges

@@ -100,7 +100,7 @@ impl CatalogNode {
     pub async fn reach(&self, version: Version) -> Result<()> {
         tokio::select! {
             biased;
-            reached = self.follower.reach(version) => reached,
+            reached = self.follower.reach(version, &self.client) => reached,
             error = self.until_unfit(timeouts::UNWELL_GIVES_UP_AFTER, |_| true) => Err(error),
         }
     }

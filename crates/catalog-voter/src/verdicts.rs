@@ -13,9 +13,11 @@ use futures::{
     stream::{self, FuturesUnordered},
 };
 use health::{Action, Bulletin, Evidence, Judge, LinkTimes, Monitor, Verdict};
-use model::NodeId;
+use model::{ClusterVersion, NodeId};
 use serde::de::DeserializeOwned;
-use timeouts::{BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, SURVEY_TIMEOUT, timeout_in_ticks};
+use timeouts::{
+    BULLETIN_TIMEOUT, HAND_OVER_TIMEOUT, JUDGE_TICK, LINK_TEST_TIMEOUT, RETURNS_EVERY, SURVEY_TIMEOUT, timeout_in_ticks,
+};
 use tokio::{
     sync::Notify,
     time::{MissedTickBehavior, interval, sleep, timeout},
@@ -34,6 +36,7 @@ impl Voter {
         tokio::select! {
             never = self.tick_judge(node, &has_acted) => never,
             never = self.send_bulletins(node, &has_acted, &has_spread) => never,
+            never = self.announce_returns(node) => never,
             never = self.resign_when_unfit(node, &has_spread) => never,
         }
     }
@@ -125,9 +128,22 @@ impl Voter {
         // A node that is unwell may be silent at times, and must still learn that it is to turn its clients away.
         let listens = |id: &NodeId| !is_gone(id) || bulletin.unwell.iter().any(|(unwell, _)| unwell == id);
         let listeners: Vec<_> = node.follower.latest().members().iter().map(|it| it.id).filter(listens).collect();
-        let request = &Request::Bulletin(bulletin);
-        let tell = async |listener| _ = call::<()>(node, listener, request, BULLETIN_TIMEOUT).await;
-        stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
+        tell(node, listeners, &Request::Bulletin(bulletin)).await;
+    }
+
+    /// Apart from the bulletins, which must not wait for it.
+    async fn announce_returns(&self, node: &CatalogNode) -> Infallible {
+        loop {
+            sleep(RETURNS_EVERY).await;
+            let returned = self.office.lock().judge.take_returned();
+            if returned.is_empty() || node.follower.latest().cluster_version() < ClusterVersion::V10 {
+                continue;
+            }
+            let verdicts = self.office.lock().judge.verdicts();
+            let listens = |id: &NodeId| verdicts.get(id) != Some(&Verdict::Down);
+            let listeners = node.follower.latest().members().iter().map(|it| it.id).filter(listens).collect();
+            tell(node, listeners, &Request::Returned(returned)).await;
+        }
     }
 
     /// If Raft itself is waiting for the disk, this fails. But then its heartbeats stop too, and the others elect a leader.
@@ -144,6 +160,11 @@ impl Voter {
             }
         }
     }
+}
+
+async fn tell(node: &CatalogNode, listeners: Vec<NodeId>, request: &Request) {
+    let tell = async |listener| _ = call::<()>(node, listener, request, BULLETIN_TIMEOUT).await;
+    stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, tell).await;
 }
 
 /// A leader that is starved of CPU must still be able to find that out, and to say so.

@@ -295,6 +295,7 @@ impl Voter {
             Request::After(..)
             | Request::Compare(..)
             | Request::Bulletin(_)
+            | Request::Returned(_)
             | Request::Leaving(_)
             | Request::Vitals
             | Request::CopyThrough(_)

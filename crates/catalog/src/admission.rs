@@ -122,7 +122,7 @@ impl Host {
             }
             let back = Command::ReturnWith { build, node: self.node.id, token: identity.token, incarnation, profile };
             let version = Version(self.node.insist(Request::Propose(back)).await?);
-            while self.node.follower.reach(version).await.is_err() {}
+            while self.node.follower.reach(version, &self.node.client).await.is_err() {}
             Ok(())
         };
         let keep_greeting = async {
@@ -174,7 +174,7 @@ impl Host {
                 let back = Command::ReturnWith { build, node: self.node.id, token, incarnation, profile };
                 if let Ok(version) = self.node.client.ask(Request::Propose(back)).await {
                     self.node.say_serving().await;
-                    let _ = self.node.follower.reach(Version(version)).await;
+                    let _ = self.node.follower.reach(Version(version), &self.node.client).await;
                 }
                 sleep(LONGEST_PAUSE).await;
             } else {
@@ -266,7 +266,7 @@ impl Host {
                 let node = NodeId(self.node.client.ask(Request::Propose(join)).await?);
                 // The welcome must tell of the cluster as this join has left it.
                 let pinned: Pinned = self.node.client.ask(Request::Pin { statements: 0, loans_in_use: 0 }).await?;
-                self.node.follower.reach(pinned.mark.version).await.map(|()| node)?
+                self.node.follower.reach(pinned.mark.version, &self.node.client).await.map(|()| node)?
             }
             Knock::Who => self.node.id,
             Knock::Gone { address, passes_on } => self.hear_of_loss(address, passes_on).await.map(|()| self.node.id)?,

@@ -162,8 +162,8 @@ impl Catalog {
     pub async fn pin_with_ticket(&self, user: &str) -> Result<(Pin, Option<Ticket>)> {
         let (loan, node, threads) = (Loan::new(self.node.clone()), self.node.clone(), self.node.transport.io_runtime());
         let call = move |statements| async move { node.pin_for(statements).await };
-        let shared = Deadline::current().wait_for(self.node.pins_of_statements.share(&threads, call)).await;
-        let (pinned, place) = shared.flatten().ok_or_else(no_majority)?;
+        let shared = self.node.client.wait_for(self.node.pins_of_statements.share(&threads, call)).await?;
+        let (pinned, place) = shared.ok_or_else(no_majority)?;
         let pinned = pinned?;
         let ticket = (place < pinned.tickets_lent).then(|| loan.into_ticket(user));
         Ok((self.pin_at(pinned).await?, ticket))

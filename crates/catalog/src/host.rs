@@ -83,6 +83,10 @@ impl Host {
                 self.node.transport.health().update(|monitor| monitor.hear_from(self.node.id, from, bulletin));
                 Answer::done(&())
             }
+            (Request::Returned(nodes), _) => {
+                self.node.transport.welcome_back(&nodes);
+                Answer::done(&())
+            }
             (Request::Leaving(queries), _) => {
                 self.node.transport.health().update(|monitor| monitor.peer_is_stopping(from, queries));
                 Answer::done(&())

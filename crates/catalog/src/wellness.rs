@@ -77,11 +77,13 @@ impl Catalog {
     pub async fn is_fit(&self, node: NodeId) -> bool {
         let transport = &self.node.transport;
         let vitals = timeout(RETURN_PROBE, transport.call(node, Request::Vitals.service(), &Request::Vitals));
-        let probes = tokio::join!(vitals, transport.loses_large_packets_to(node, RETURN_PROBE));
-        let (Ok(Ok(Answer::Done(vitals))), false) = probes else { return false };
+        let Ok(Ok(Answer::Done(vitals))) = vitals.await else { return false };
         let are_sound =
             |vitals: Vec<Reading>| vitals.iter().all(|it| it.resource == Resource::Cpu || it.symptom().is_none());
-        model::decode(&vitals).is_ok_and(are_sound) && !self.health().is_suspected(node)
+        // The last test takes connections of its own, and every waiting statement asks about every node that it lacks.
+        model::decode(&vitals).is_ok_and(are_sound)
+            && !self.health().is_suspected(node)
+            && !transport.loses_large_packets_to(node, RETURN_PROBE).await
     }
 
     /// For a node that is stopping. It tells the other nodes for which of their statements it still works, so that those

@@ -260,6 +260,12 @@ impl<'a> Failover<'a> {
         self.outage.is_some() && self.trouble != Trouble::Hang
     }
 
+    /// The nodes of which one must answer before another attempt can do better, and the error if none does.
+    pub fn awaited(&self) -> Option<(Vec<NodeId>, Error)> {
+        let outage = self.outage.as_ref().filter(|_| self.hopes_for_a_return())?;
+        Some((self.roster.missed(), outage.error.clone()))
+    }
+
     /// Whether the error is the first news that a node in use cannot be reached.
     pub fn may_be_a_death(&self, error: &Error) -> bool {
         Reason::of(error) == Reason::Unreachable && error.culprit.is_some_and(|node| !self.roster.has_failed(node))

@@ -215,7 +215,7 @@ impl<'a> Retries<'a> {
     pub async fn failed(&mut self, error: Error, culprit: NodeId, neighbours: Vec<NodeId>) -> Result<()> {
         self.look_for_milestone();
         let (deadline, accused) = (Deadline::current(), [&neighbours[..], &[culprit]].concat());
-        let finding = self.look_for_crashes(&error);
+        let (finding, is_unreachable) = (self.look_for_crashes(&error), error.is_unreachable());
         if let Finding::Guilty(deaths) = finding {
             return Err(ends_nodes(deaths, &error));
         }
@@ -241,6 +241,36 @@ impl<'a> Retries<'a> {
             self.tracker.waiting(Wait::Replicas, sleep(retry.pause)).await;
         }
         deadline.set_left(retry.time_left);
+        if is_unreachable {
+            Box::pin(self.await_a_replica()).await?;
+        }
+        Ok(())
+    }
+
+    /// While no replica of some shard answers, an attempt would only put all other nodes to work in vain. Every waiting
+    /// statement would do that again and again, and the cluster would be overloaded by the time the replicas are back.
+    async fn await_a_replica(&mut self) -> Result<()> {
+        let Some((replicas, outage)) = self.failover.awaited() else { return Ok(()) };
+        let (catalog, deadline) = (&self.catalog, Deadline::current());
+        let mut answers = FuturesUnordered::from_iter(replicas.into_iter().map(|node| async move {
+            while catalog.process_of(node).await.is_none() {
+                sleep(SUSPECTS_READ_EVERY).await;
+            }
+            node
+        }));
+        let answered = self.tracker.waiting(Wait::Replicas, deadline.wait_for(answers.next())).await.flatten();
+        drop(answers);
+        match answered {
+            Some(node) => {
+                let (node, probe) = self.probe(node).await;
+                self.failover.probed(node, probe);
+            }
+            None if self.recall_replicas().await => {}
+            None => return Err(outage),
+        }
+        if !self.failover.hopes_for_a_return() {
+            deadline.set_left(deadline.left().max(LAST_TRY));
+        }
         Ok(())
     }
 

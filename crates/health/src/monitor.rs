@@ -6,7 +6,7 @@ use std::{
 
 use model::{NodeId, QueryId};
 use timeouts::{
-    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, LEAVING_LASTS,
+    BADLY_STARVED_DELAY, BULLETIN_LASTS, CONNECTION_TICK, DISK_HANGS_AFTER, FAILURE_REMEMBERED, HEALING, LEAVING_LASTS,
     LONGEST_DEADLINE_TICK, PROBE_STALLED_AFTER, SUSPICION_LASTS, UNWELL_GIVES_UP_AFTER, UNWELL_WAIT, VITALS_EVERY,
 };
 
@@ -14,6 +14,9 @@ use crate::{
     Ailment, Bulletin, Condition, Evidence, Reading, Resource, Wake,
     vitals::{Probes, Wakes, longest_stall},
 };
+
+/// If more peers than this stay silent, a part of the cluster is cut off. It is not some links that are lost.
+const FEW_PEERS: usize = 8;
 
 /// What one node knows of its own progress and of its peers, without asking anybody.
 ///
@@ -30,6 +33,10 @@ pub struct Monitor {
     overslept: BTreeMap<Resource, Duration>,
     /// Until when each node is suspected for its silence, unless it answers.
     silent: BTreeMap<NodeId, Duration>,
+    /// Since when each node that was suspected for its silence has given no sign of life. This outlasts the suspicion.
+    away: BTreeMap<NodeId, Duration>,
+    /// Until when each node counts as on the far side of a cut.
+    cut_off: BTreeMap<NodeId, Duration>,
     /// Until when each is suspected for its link. Such a node does answer, so an answer does not clear it.
     lossy: BTreeMap<NodeId, Duration>,
     /// As of the last bulletin, which may name this node too.
@@ -74,8 +81,12 @@ impl Monitor {
     pub fn tick(&mut self, me: NodeId, lossy: impl IntoIterator<Item = NodeId>) {
         self.now += CONNECTION_TICK;
         let now = self.now;
-        for nodes in [&mut self.silent, &mut self.lossy, &mut self.shunned, &mut self.hung] {
+        for nodes in [&mut self.silent, &mut self.lossy, &mut self.shunned, &mut self.hung, &mut self.cut_off] {
             nodes.retain(|_, ends| now < *ends);
+        }
+        self.silent.keys().for_each(|&node| _ = self.away.entry(node).or_insert(now));
+        if self.away.values().filter(|&&since| now - since >= HEALING).count() > FEW_PEERS {
+            self.cut_off.extend(self.away.keys().map(|&node| (node, now + HEALING)));
         }
         self.stopping.retain(|_, (_, ends)| now < *ends);
         self.failures.retain(|node, _| self.shunned.contains_key(node));
@@ -182,6 +193,18 @@ impl Monitor {
         if self.silent.remove(&peer).is_some() {
             self.unsent.silent.remove(&peer);
         }
+        self.away.remove(&peer);
+    }
+
+    /// The leader reaches these nodes again. If this one is among them, the silence of its peers was of its own making.
+    pub fn hear_of_return(&mut self, me: NodeId, nodes: &[NodeId]) {
+        let all = nodes.contains(&me).then(|| Vec::from_iter(self.away.keys().chain(self.silent.keys()).copied()));
+        all.as_deref().unwrap_or(nodes).iter().for_each(|&node| self.heard_from(node));
+    }
+
+    /// Whether the peer is one of many that stay silent, or was until a moment ago. A way around is then unlikely to exist.
+    pub fn is_cut_off(&self, peer: NodeId) -> bool {
+        self.cut_off.contains_key(&peer)
     }
 
     pub fn request_failed(&mut self, peer: NodeId) {

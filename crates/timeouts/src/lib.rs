@@ -53,6 +53,9 @@ pub const RELAYED_PROBE: Duration = seconds(2);
 /// A peer that another node has just reached gets this long to answer directly.
 pub const DIRECT_PROBE: Duration = millis(700);
 
+/// The links of a large cut do not all return at once, and the machines are busy then. So a peer on its far side gets this long.
+pub const HEALING: Duration = seconds(5);
+
 /// The rest after a search that found no need for a relay, or none that helps. It doubles while the peer stays away.
 pub const DETOUR_SEARCH_REST_FIRST: Duration = seconds(1);
 pub const DETOUR_SEARCH_REST_LONGEST: Duration = seconds(16);
@@ -209,6 +212,9 @@ pub const CHECK_EVERY: Duration = seconds(1);
 /// A node that is slower than this to take the leader's bulletin holds up the next one no longer.
 pub const BULLETIN_TIMEOUT: Duration = seconds(1);
 
+/// The leader tells all nodes at most this often which ones are back.
+pub const RETURNS_EVERY: Duration = millis(500);
+
 /// While some node is unwell, the leader tells all nodes so this often.
 pub const BULLETIN_EVERY: Duration = seconds(3);
 
@@ -341,6 +347,9 @@ pub const ABORT_COMMIT_WITH: Duration = seconds(5);
 
 /// For one voter's answer, or its next sign of progress. A leader that has lost its majority takes a proposal and gives neither.
 pub const VOTER_ANSWER: Duration = seconds(8);
+
+/// A read of the catalog is waited for this long, even if its statement has no time left.
+pub const LEAST_CATALOG_WAIT: Duration = seconds(2);
 
 /// A proposal gets no sign of progress from its first so much time, and then at most one in each such time.
 pub const PROGRESS_SIGN_EVERY: Duration = seconds(1);

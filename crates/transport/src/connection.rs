@@ -331,6 +331,21 @@ impl Connection {
         state.channels.is_empty() && !state.has_output()
     }
 
+    /// Waits until it has failed, or was made for one question whose answer nobody awaits any longer.
+    pub async fn until_unwanted(&self) {
+        let is_wanted = |state: &State| {
+            state.failure.is_none() && (self.peer != UNIDENTIFIED || !state.channels.is_empty() || state.watchers > 0)
+        };
+        while is_wanted(&self.state.lock()) {
+            self.changed.notified().await;
+        }
+    }
+
+    /// If the other end has been given up, or has gone with its machine's power, this draws a reset.
+    pub fn ping(&self) {
+        self.send_control(&mut self.state.lock(), Frame::empty(Kind::Ping, 0));
+    }
+
     /// Whether it shows that the link to the peer works.
     pub fn is_answering_directly(&self) -> bool {
         let state = self.state.lock();
@@ -412,13 +427,17 @@ impl Connection {
     /// The probe is anonymous, so that neither its coming nor its end is news of us to the peer.
     fn probe(self: &Arc<Self>) {
         let Some(node) = self.node.upgrade() else { return };
+        node.check_link(self);
+        // A dial is as good as a probe, and there are thousands of them while a part of the cluster is cut off.
+        if !self.has_heard() && node.health.read(|monitor| monitor.is_cut_off(self.peer)) {
+            return;
+        }
         let probe = Self::new(&node, UNIDENTIFIED, true, true);
         let mut state = probe.state.lock();
         (state.probing_for, state.watchers) = (Some(Arc::downgrade(self)), 1);
         probe.send_control(&mut state, Frame::empty(Kind::Ping, 0));
         drop(state);
         node.dial_probe(&probe, self.peer);
-        node.check_link(self);
     }
 
     /// Fails, and casts suspicion on the peer if it took waiting to find that out.

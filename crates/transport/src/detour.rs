@@ -18,7 +18,7 @@ use model::{NodeId, hash::remix};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -33,6 +33,9 @@ const RELAYS_ASKED: usize = 3;
 
 /// A node that has lost a whole machine, or its own network, finds many peers silent at once.
 const SEARCHES_AT_ONCE: usize = 4;
+
+/// A busy machine is slow to answer any probe. So a direct one gets so many times as long as the relayed one took, on top.
+const SLOWER_THAN_RELAYED: u32 = 4;
 
 pub struct Detours {
     /// The peers whose link is in question. Each has a task that looks after it.
@@ -71,9 +74,17 @@ impl Transport {
         let is_direct = peer != self.me() && self.0.detours.relay_to(peer).is_none();
         let Some(address) = self.0.address_of(peer).filter(|_| is_direct) else { return false };
         let node = Arc::downgrade(&self.0);
-        let small = timeout(patience, relay::echo(&node, peer, address));
-        let large = timeout(patience, relay::probe(&node, address, peer, Reach::Direct));
-        matches!(tokio::join!(small, large), (Ok(true), Ok(false) | Err(_)))
+        let small = async {
+            // Nearly always the large one is answered by then, which saves a connection.
+            sleep(timeouts::DETOUR_SEARCH_DELAY.min(patience / 2)).await;
+            relay::echo(&node, peer, address).await
+        };
+        let small = async { Ok(timeout(patience, small).await == Ok(true)) };
+        let large = async {
+            let passes = timeout(patience, relay::probe(&node, address, peer, Reach::Direct)).await == Ok(true);
+            if passes { Err(()) } else { Ok(()) }
+        };
+        matches!(tokio::try_join!(biased; large, small), Ok(((), true)))
     }
 }
 
@@ -246,7 +257,12 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
     let Some(address) = node.upgrade()?.address_of(peer) else { return Some(Route::Unknown) };
     // A link that is back must not wait for the relays. They may be out of reach by now, or themselves go through this node.
     let through_relays = search_relays(node, (peer, address), &is_back, is_own_need, round);
-    let (mut through_relays, mut direct) = (pin!(through_relays), pin!(answers_directly(node, peer, address)));
+    let direct = answers_directly(node, peer, address, timeouts::DIRECT_PROBE);
+    let (mut through_relays, mut direct) = (pin!(through_relays), pin!(direct));
+    // When a cut heals, every node has a line of searches waiting. One probe settles each, where the relays would take seven.
+    if present.is_none() && node.upgrade()?.health.read(|monitor| monitor.is_cut_off(peer)) {
+        return if direct.await { Some(Route::Direct) } else { through_relays.await };
+    }
     tokio::select! {
         biased;
         is_direct = &mut direct, if present.is_some() => if is_direct { Some(Route::Direct) } else { through_relays.await },
@@ -257,14 +273,14 @@ async fn search(node: &Weak<TransportNode>, peer: NodeId, witness: &Weak<Connect
     }
 }
 
-async fn answers_directly(node: &Weak<TransportNode>, peer: NodeId, address: SocketAddr) -> bool {
-    timeout(timeouts::DIRECT_PROBE, relay::probe(node, address, peer, Reach::Direct)).await == Ok(true)
+async fn answers_directly(node: &Weak<TransportNode>, peer: NodeId, address: SocketAddr, patience: Duration) -> bool {
+    timeout(patience, relay::probe(node, address, peer, Reach::Direct)).await == Ok(true)
 }
 
 /// Another node has failed to reach `peer` through this one. If that is for a detour which is no longer needed, it ends.
 pub async fn recheck(node: &Weak<TransportNode>, peer: NodeId) -> Option<()> {
     let address = node.upgrade()?.detours.relay_to(peer).and(node.upgrade()?.address_of(peer))?;
-    answers_directly(node, peer, address).await.then_some(())?;
+    answers_directly(node, peer, address, timeouts::DIRECT_PROBE).await.then_some(())?;
     node.upgrade().map(|node| node.raise_alarm(peer, Weak::new()))
 }
 
@@ -278,7 +294,8 @@ async fn search_relays(
     let present = node.upgrade()?.detours.relay_to(peer);
     let relays = node.upgrade()?.possible_relays(peer, round);
     // A search for another's sake starts no further one, or nodes would keep each other looking for a dead peer.
-    let (me, insists) = (node.upgrade()?.me(), is_own_need && round > 0 && present.is_none());
+    let is_cut_off = present.is_none() && node.upgrade()?.health.read(|monitor| monitor.is_cut_off(peer));
+    let (me, insists) = (node.upgrade()?.me(), is_own_need && round > 0 && present.is_none() && !is_cut_off);
     let ask = |(relay, address)| {
         let (node, reach) = (node.clone(), Reach::Onward { path: vec![me], insists });
         async move {
@@ -286,7 +303,7 @@ async fn search_relays(
             (reaches == Ok(true)).then_some((relay, address))
         }
     };
-    let mut answers = Tasks::default();
+    let (began, mut answers) = (Instant::now(), Tasks::default());
     relays.into_iter().for_each(|relay| answers.spawn(TheNode, ask(relay)));
     let Some(first) = next_to_reach(&mut answers).await else { return Some(Route::Unknown) };
     // A change of relays ends connections, so the present one stays if it answers too.
@@ -297,9 +314,14 @@ async fn search_relays(
         }
         Some(relay)
     };
+    let patience = match present {
+        Some(_) => timeouts::DIRECT_PROBE,
+        None if is_cut_off => timeouts::HEALING,
+        None => timeouts::HEALING.min(timeouts::DIRECT_PROBE + SLOWER_THAN_RELAYED * began.elapsed()),
+    };
     // This comes last, so that a peer which has just restarted or resumed is not taken for a lost link.
     let (is_direct, preferred) =
-        tokio::join!(answers_directly(node, peer, address), timeout(timeouts::DIRECT_PROBE, preferred));
+        tokio::join!(answers_directly(node, peer, address, patience), timeout(timeouts::DIRECT_PROBE, preferred));
     let adopted = node.upgrade()?.detours.relay_to(peer).filter(|_| present.is_none());
     let (relay, address) = adopted.or(preferred.ok().flatten()).unwrap_or(first);
     Some(if is_direct || is_back() { Route::Direct } else { Route::Through(relay, address) })

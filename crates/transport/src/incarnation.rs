@@ -147,7 +147,7 @@ impl TransportNode {
             } else if peer.is_none() && has_restarted && node != self.me() {
                 // A process that has only listened on it has not named itself. A ping makes it do so, or draws a reset if it
                 // has gone with its machine's power. Otherwise the next statement would get that reset, and blame the new one.
-                connection.send_control(&mut connection.state.lock(), Frame::empty(Kind::Ping, 0));
+                connection.ping();
             }
         }
     }

@@ -16,12 +16,8 @@ use tokio::{
 };
 
 use crate::{
-    Channel, Health, Link, OneWayHandler, Secret, Service, UNIDENTIFIED, WIRE,
-    connection::Connection,
-    detour::Detours,
-    frame::{Frame, Hello, Kind},
-    incarnation::Incarnations,
-    relay, socket, ticks,
+    Channel, Health, Link, OneWayHandler, Secret, Service, UNIDENTIFIED, WIRE, connection::Connection, detour::Detours,
+    frame::Hello, incarnation::Incarnations, relay, socket, ticks,
 };
 
 /// For the catalog. Three may be waiting for a sync, while two read the state and one writes the node's own copy.
@@ -196,6 +192,18 @@ impl Transport {
         }
     }
 
+    /// These nodes were out of the leader's reach, and are back. This one may be among them.
+    ///
+    /// Where only one end gave up a connection meanwhile, the other still holds it. So they are all tried now, and not one by
+    /// one by the statements of the next minutes, each of which would lose an attempt to the reset.
+    pub fn welcome_back(&self, nodes: &[NodeId]) {
+        let me = self.me();
+        self.0.health.update(|monitor| monitor.hear_of_return(me, nodes));
+        let was_away = nodes.contains(&me);
+        let was_parted = |peer| ![me, UNIDENTIFIED].contains(&peer) && (was_away || nodes.contains(&peer));
+        self.0.connections(|it| was_parted(it.peer)).iter().for_each(|connection| connection.ping());
+    }
+
     /// If the node cannot be reached, `send` and `recv` say so.
     pub fn open(&self, to: NodeId, service: Service) -> Channel {
         self.0.connection(to, service.is_urgent()).open(service)
@@ -355,7 +363,7 @@ impl TransportNode {
             self.health.update_quietly(|monitor| monitor.heard_from(hello.from));
             // The peer has lost the older connection, perhaps with its power. If so, a ping draws a reset at once.
             if chosen.created.elapsed() > CROSSING_TIME {
-                chosen.send_control(&mut chosen.state.lock(), Frame::empty(Kind::Ping, 0));
+                chosen.ping();
             }
         }
         Some(connection)

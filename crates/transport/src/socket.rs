@@ -101,7 +101,12 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
         // Or the port that the kernel picks for us could keep a node on this machine from listening on it.
         socket.set_reuseaddr(true)?;
         tune(SockRef::from(&socket))?;
-        let stream = timeout(timeouts::UNACKNOWLEDGED_LIMIT, socket.connect(address)).await??;
+        let stream = tokio::select! {
+            biased;
+            stream = timeout(timeouts::UNACKNOWLEDGED_LIMIT, socket.connect(address)) => stream??,
+            // The kernel would go on trying, and all dials of the last seconds would get through together when a cut heals.
+            () = connection.until_unwanted() => return Ok(()),
+        };
         let proven = match secret {
             Some(secret) => Box::pin(while_wanted(&connection, secret.dial(stream, address, hello))).await?,
             None => {
@@ -111,9 +116,10 @@ pub async fn dial(address: SocketAddr, hello: Hello, connection: Arc<Connection>
                 Proven { stream, seal: None, unsent }
             }
         };
-        pump(proven, &connection, hello.to == crate::UNIDENTIFIED).await
+        pump(proven, &connection, hello.to == crate::UNIDENTIFIED).await.map(drop::<std::convert::Infallible>)
     };
-    let Err(error) = dialing.await;
+    let dialed: io::Result<()> = dialing.await;
+    let Err(error) = dialed else { return connection.fail("nobody waits for it any longer") };
     if let Some(version) = error.get_ref().and_then(|error| error.downcast_ref::<OtherVersion>()) {
         version.log(address);
     }
@@ -126,15 +132,10 @@ async fn while_wanted(
     connection: &Connection,
     handshake: impl Future<Output = io::Result<Proven>>,
 ) -> io::Result<Proven> {
-    let given_up = async {
-        while connection.state.lock().failure.is_none() {
-            connection.changed.notified().await;
-        }
-    };
     tokio::select! {
         biased;
         proven = handshake => proven,
-        _ = timeout(timeouts::UNACKNOWLEDGED_LIMIT, given_up) => Err(io::Error::other("it has not proven who it is")),
+        _ = timeout(timeouts::UNACKNOWLEDGED_LIMIT, connection.until_unwanted()) => Err(io::Error::other("it has not proven who it is")),
     }
 }
 

@@ -1,7 +1,10 @@
 //! Ranks the nodes for one statement. Each attempt does without all that are not well, but for the best replica of a shard
 //! that has no other.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use health::Condition;
 use model::{Assignment, Error, NodeId, ShardMap, SqlState};
@@ -161,6 +164,14 @@ impl<'a> Roster<'a> {
     pub fn outage(&self) -> Option<Error> {
         let out = self.ranks.iter().filter(|(_, rank)| **rank >= Rank::Out).map(|(&node, _)| node);
         Assignment::new(&self.map, &Vec::from_iter(out)).err()
+    }
+
+    /// The replicas of all such shards.
+    pub fn missed(&self) -> Vec<NodeId> {
+        let is_out = |node: &NodeId| self.ranks.get(node) >= Some(&Rank::Out);
+        let replicas = self.map.shards.iter().map(|shard| shard.replicas.iter().map(|it| it.node));
+        let missed = BTreeSet::from_iter(replicas.filter(|nodes| nodes.clone().all(|it| is_out(&it))).flatten());
+        missed.into_iter().collect()
     }
 
     pub fn note(&mut self, node: NodeId, reason: Reason, neighbours: Vec<NodeId>) {

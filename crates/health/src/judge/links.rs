@@ -156,6 +156,13 @@ impl Links {
         self.conclude(&test.domain, times.tested.iter().all(|time| time.is_some() && *time <= limit), now);
     }
 
+    /// The node is back after a long absence. A cut looks like a lossy link in its first seconds, and so does a loss of power.
+    pub fn acquit(&mut self, node: NodeId, now: Duration) {
+        if let Some((domain, _)) = self.quarantines.iter().find(|(_, it)| it.nodes.contains(&node)) {
+            self.conclude(&domain.clone(), true, now);
+        }
+    }
+
     fn conclude(&mut self, domain: &str, passes: bool, now: Duration) {
         let Some(quarantine) = self.quarantines.get_mut(domain) else { return };
         quarantine.next_test = now + LINK_QUARANTINE;

@@ -97,6 +97,7 @@ impl Judge {
         // After a pause or a lost link, a node needs a moment to learn what it has missed.
         if has_answered && self.reachability.down_for(node, self.now) >= Some(NOTICE_LASTS) {
             self.hear(node, Evidence::Behind);
+            self.links.acquit(node, self.now);
         }
         self.reachability.checked(node, has_answered, self.now);
     }
@@ -142,6 +143,11 @@ impl Judge {
         }
         self.published = (unwell.clone(), self.now);
         Some(Bulletin { silent, lossy, unwell, advancing: self.progress.take_advancing() })
+    }
+
+    /// The nodes that answer again, of which all should be told.
+    pub fn take_returned(&mut self) -> Vec<NodeId> {
+        self.reachability.take_returned()
     }
 
     /// Of all nodes that have one. A node gets the gravest that applies.

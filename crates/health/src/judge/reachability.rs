@@ -1,7 +1,10 @@
 //! Nodes that do not answer. One node's word is never enough, since it may be the one that is cut off. A node is down
 //! when the leader cannot reach it either, and it is called again until it answers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use model::NodeId;
 use timeouts::{CHECK_EVERY, HEARING};
@@ -16,6 +19,8 @@ pub struct Reachability {
     suspects: BTreeMap<NodeId, Suspect>,
     /// The checks that are under way, and whether each still counts. One that began before the node started does not.
     checks: BTreeMap<NodeId, bool>,
+    /// Nodes that were down or said to be silent, and whose return is still news.
+    returned: BTreeSet<NodeId>,
 }
 
 #[derive(Default)]
@@ -57,7 +62,8 @@ impl Reachability {
     pub fn checked(&mut self, node: NodeId, has_answered: bool, now: Duration) {
         let counts = self.checks.remove(&node) == Some(true);
         if has_answered {
-            self.suspects.remove(&node);
+            let was_away = |it: Suspect| it.down_since.is_some() || it.silence == Silence::Published;
+            self.returned.extend(self.suspects.remove(&node).is_some_and(was_away).then_some(node));
         } else if let Some(suspect) = self.suspects.get_mut(&node).filter(|_| counts) {
             suspect.down_since.get_or_insert(now);
             suspect.next_check = now + CHECK_EVERY;
@@ -96,6 +102,10 @@ impl Reachability {
             *node
         };
         confirmed.map(publish).collect()
+    }
+
+    pub fn take_returned(&mut self) -> Vec<NodeId> {
+        Vec::from_iter(std::mem::take(&mut self.returned))
     }
 
     pub fn down(&self) -> impl Iterator<Item = NodeId> {
