@@ -319,6 +319,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_statement_that_has_spent_its_time_elsewhere_does_not_blame_the_catalog() {
+        let me = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        let client = Client::new(me.me(), me.clone(), Arc::new(Directory::new(me.me(), me, &[])));
+        let spent = Deadline::with_left(Duration::ZERO);
+        assert_eq!(spent.clone().within(client.wait_for(sleep(Duration::from_millis(20)))).await, Ok(()));
+        assert_eq!(spent.within(client.wait_for(std::future::pending::<()>())).await, Err(no_majority()));
+    }
+
+    #[tokio::test]
     async fn a_detour_ends_when_the_nodes_own_voter_answers_again() {
         let [other, me] = [1, 2].map(|id| {
             let transport = Transport::bind(([127, 0, 0, 1], 0).into(), None).unwrap();

@@ -35,6 +35,7 @@ mod kept_work;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod large_cuts;
 mod late_commits;
 mod links;
 mod logins;

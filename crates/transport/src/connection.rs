@@ -398,7 +398,9 @@ impl Connection {
         if std::mem::take(&mut state.unhurried_frames) > 0 {
             self.changed.notify_one();
         }
-        let waiting = is_stalled || state.is_waiting();
+        // The kernel repeats a dial ever more rarely, so the next caller would wait for it long after the peer is back.
+        let is_dialing = state.dialed_at.is_some() && state.carrier.is_none() && !state.is_relayed;
+        let waiting = is_stalled || is_dialing || state.is_waiting();
         let action = state.liveness.tick(waiting);
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
             drop(state);

@@ -69,9 +69,13 @@ impl Detours {
 }
 
 impl Transport {
+    pub fn has_detour_to(&self, peer: NodeId) -> bool {
+        self.0.detours.relay_to(peer).is_some()
+    }
+
     /// Whether small packets get to the peer and back within `patience`, while large ones do not, and have no detour.
     pub async fn loses_large_packets_to(&self, peer: NodeId, patience: Duration) -> bool {
-        let is_direct = peer != self.me() && self.0.detours.relay_to(peer).is_none();
+        let is_direct = peer != self.me() && !self.has_detour_to(peer);
         let Some(address) = self.0.address_of(peer).filter(|_| is_direct) else { return false };
         let node = Arc::downgrade(&self.0);
         let small = async {

@@ -165,12 +165,6 @@ impl Connection {
         node.fence(self.peer, incarnation);
         let latest = node.incarnations.latest(self.peer);
         if incarnation == latest {
-            // The peer may only ever send one-way messages. It must still learn whom it talks to, or it would keep the
-            // connection after this process has lost its power, and blame the next one for the reset.
-            let (own, mut state) = (*node.incarnations.own.borrow(), self.state.lock());
-            if let Some(own) = own.filter(|_| !state.ends.has_named_own) {
-                self.send_control(&mut state, Frame::new(Kind::Incarnation, OF_SENDER, model::encode(&own)));
-            }
             return Ok(());
         }
         node.stop_choosing(self);

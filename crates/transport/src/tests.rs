@@ -290,6 +290,24 @@ async fn a_connection_to_where_a_peer_was_is_given_up_and_the_peer_is_not_blamed
     assert_eq!(divide(&a, B, 4).await, Ok((A, 25)));
 }
 
+/// A listener whose backlog is full drops the first packet of each dial, as a cut does.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_dial_ends_when_nobody_waits_for_it_any_longer() {
+    let (a, socket) = (node(7, A), tokio::net::TcpSocket::new_v4().unwrap());
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let _queued = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let channel = a.open_address(listener.local_addr().unwrap(), Service::Catalog);
+    let connection = a.0.connections(|_| true).remove(0);
+    drop(channel);
+    while connection.state.lock().failure.is_none() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    let failure = connection.state.lock().failure.clone().unwrap();
+    assert!(!failure.message.contains("timed out") && !failure.message.contains("not answer"), "{failure}");
+}
+
 /// As TCP does when a packet is too large for the path: nothing arrives from that packet on.
 async fn copy_until_longer(limit: usize, mut from: impl AsyncRead + Unpin, mut to: impl AsyncWrite + Unpin) {
     let mut packet = vec![0; 64 << 10];
@@ -419,23 +437,4 @@ async fn threads_that_write_for_themselves_share_a_socket_with_those_that_do_not
     while !a.0.active.lock().is_empty() {
         sleep(Duration::from_millis(50)).await;
     }
-}
-
-#[tokio::test]
-async fn a_connection_that_has_carried_only_one_way_messages_ends_with_its_peers_process() {
-    let (a, b) = pair();
-    let (lengths, _received) = mpsc::channel(8);
-    let handler: Arc<dyn OneWayHandler> = Arc::new(Lengths(lengths));
-    b.serve_one_way(Arc::downgrade(&handler));
-    let (_, first) = (a.incarnate(), b.incarnate());
-    let link = a.link(B);
-    link.note(Bytes::from_static(b"note")).unwrap();
-    let introduced = async {
-        while a.latest_incarnation(B) != first {
-            sleep(Duration::from_millis(10)).await;
-        }
-    };
-    timeout(Duration::from_secs(30), introduced).await.expect("the peer never said who it is");
-    a.fence(B, model::Incarnation { number: first.number + 1, draw: 0 });
-    assert!(link.note(Bytes::from_static(b"note")).is_err());
 }

@@ -1,0 +1,117 @@
+//! A large part of the cluster is cut off from the voters, so that some shards have no replica left, and then comes back.
+
+use std::{path::Path, time::Duration};
+
+use model::Value;
+use timeouts::{PROMISED_DELAY, PROMISED_ERROR};
+
+use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::PROMPT};
+
+const MACHINES: usize = 24;
+const CUT_OFF: usize = 12;
+
+const STEP: Duration = Duration::from_millis(500);
+
+struct Cut {
+    cluster: Cluster,
+    history: History,
+    near: Vec<usize>,
+    far: Vec<usize>,
+}
+
+impl Cut {
+    /// All nodes have talked to each other, and the cut has lasted for 40 seconds, with clients on the voters' side.
+    fn new(seed: u64, root: &Path) -> Self {
+        let mut cluster = Cluster::found_without_repair(seed, root, MACHINES);
+        let history = History::start(&mut cluster);
+        cluster.run_for(PROMISED_DELAY);
+        let others = format!("SELECT id FROM shardline.nodes WHERE NOT is_voter ORDER BY id DESC LIMIT {CUT_OFF}");
+        let ids = cluster.execute(1, &others).unwrap().concat().into_iter();
+        let ids = ids.map(|id| if let Value::Int(id) = id { model::NodeId(id as u32) } else { panic!("{id:?}") });
+        let far = cluster.machines_with_ids(&Vec::from_iter(ids));
+        let mut cut = Self { near: cluster.machines_but(&far), far, cluster, history };
+        cut.cluster.execute(1, "CREATE TABLE t AS SELECT n, n % 1000 AS k FROM generate_series(1, 5000) n").unwrap();
+        for machine in cut.cluster.machines() {
+            cut.cluster.execute(machine, &shuffle("before")).unwrap();
+        }
+        cut.cluster.isolate(&cut.far);
+        for turn in 0..80 {
+            let machine = cut.near[turn % cut.near.len()];
+            cut.history.read(&mut cut.cluster, machine);
+            cut.cluster.submit(machine, &shuffle("during"));
+            cut.cluster.run_for(STEP);
+        }
+        cut
+    }
+
+    /// The most that a statement with this label has needed.
+    fn most_attempts(&mut self, label: &str) -> i64 {
+        let query = format!("SELECT max(attempts)::bigint FROM shardline.history WHERE query LIKE '/* {label} %'");
+        let Value::Int(most) = self.cluster.execute(1, &query).unwrap()[0][0] else { panic!("none is {label}") };
+        most
+    }
+
+    /// Whatever still waits gets its answer, and nothing of the cut is left for later statements to meet.
+    fn recovers(mut self) {
+        let healed = self.cluster.now();
+        self.cluster.run_for(PROMISED_DELAY);
+        for operation in &self.history.operations {
+            let (ended, outcome) = operation.reply.get().unwrap_or_else(|| panic!("{operation} still waits"));
+            let is_excused = |error: &model::Error| *ended <= healed && error.message.contains("no reachable replica");
+            assert!(outcome.as_ref().err().is_none_or(is_excused), "{operation}, at {ended:?}: {outcome:?}");
+        }
+        let not_up = "SELECT node, reason FROM shardline.nodes WHERE state <> 'up' OR reason LIKE '%link%'";
+        assert_eq!(self.cluster.execute(1, not_up).unwrap(), Vec::<Vec<Value>>::new());
+        let (began, mut sent) = (self.cluster.now(), Vec::new());
+        for machine in self.cluster.machines().into_iter().cycle().take(2 * MACHINES) {
+            sent.push((self.cluster.now(), self.cluster.submit(machine, &shuffle("after"))));
+            self.cluster.run_for(STEP);
+        }
+        self.cluster.run_for(PROMISED_ERROR);
+        for (sent, reply) in sent {
+            let (ended, outcome) = reply.get().unwrap();
+            assert!(outcome.is_ok() && *ended - sent < PROMPT, "{:?} after {began:?}: {outcome:?}", (sent, ended));
+        }
+        assert_eq!(self.most_attempts("after"), 1);
+        self.history.check();
+    }
+}
+
+/// Every node sends rows to every other.
+fn shuffle(label: &str) -> String {
+    format!("/* {label} */ SELECT count(*) FROM t one JOIN t other ON one.k + 1 = other.k")
+}
+
+#[test]
+fn statements_wait_out_a_large_cut_without_working_in_vain_and_later_ones_meet_no_dead_connection() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cut = Cut::new(seed, root);
+        cut.cluster.heal();
+        let attempts = {
+            let query = "SELECT max(attempts)::bigint FROM shardline.queries WHERE query LIKE '/* during %'";
+            cut.cluster.execute(cut.near[1], query).unwrap().concat()
+        };
+        assert!(matches!(attempts[..], [Value::Int(1..=3)]), "{attempts:?}");
+        cut.recovers();
+    });
+}
+
+/// The machines of the far side get each of their links back at another moment, within two seconds.
+#[test]
+fn links_that_return_one_by_one_after_a_large_cut_are_not_gone_around() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cut = Cut::new(seed, root);
+        for round in 0..4 {
+            cut.cluster.network().cuts.retain(|(one, other)| (one + other) % 4 > round);
+            cut.cluster.run_for(if round < 3 { 4 * STEP / 3 } else { Duration::ZERO });
+        }
+        let ends = cut.near.iter().flat_map(|&near| cut.far.iter().flat_map(move |&far| [(near, far), (far, near)]));
+        for _ in 0..4 {
+            for (one, other) in ends.clone() {
+                let peer = cut.cluster.transport(other).me();
+                assert!(!cut.cluster.transport(one).has_detour_to(peer), "n{one} goes around its link to n{other}");
+            }
+            cut.cluster.run_for(STEP);
+        }
+    });
+}
