@@ -153,6 +153,8 @@ impl Run {
             Work::Query(query, goal) => {
                 let (ticket, kept) = self.admit(self.plan(query, goal, avoided)?).await?;
                 let wanted_back = ticket.wanted_back();
+                let anew = retries.begin_anew(self, work).boxed().await.filter(|anew| anew != avoided);
+                let (kept, avoided) = (kept.filter(|_| anew.is_none()), anew.as_deref().unwrap_or(avoided));
                 if kept.is_none() && self.totals.attempts == 0 && !self.derived.are_given_up {
                     self.catch_up_with_derived(query);
                 }

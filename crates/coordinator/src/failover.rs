@@ -134,6 +134,11 @@ impl<'a> Failover<'a> {
         self.roster.avoided()
     }
 
+    /// Replaces what `new` was given, before any attempt has run.
+    pub fn reconsider(&mut self, advice: Ranks, down: &[NodeId]) {
+        self.roster.reconsider(advice, down);
+    }
+
     /// The same shards have gained replicas.
     pub fn set_map(&mut self, map: ShardMap) {
         self.roster.set_map(map);

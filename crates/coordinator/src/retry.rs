@@ -3,18 +3,20 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use catalog::{Catalog, MemberState, Snapshot};
+use catalog::{Catalog, MemberState, Pin, Snapshot};
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
 use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
 use planner::Goal;
-use timeouts::{Deadline, LAST_TRY, NOTICE_LASTS, PROBE_EVERY, RETRY_PAUSE, STALL_LIMIT, SUSPECTS_READ_EVERY};
+use timeouts::{
+    Deadline, LAST_TRY, NOTICE_LASTS, PROBE_EVERY, RETRY_PAUSE, STALL_LIMIT, SUSPECTS_READ_EVERY, VERDICTS_STALE_AFTER,
+};
 use tokio::time::{Instant, sleep, timeout};
 
 pub use crate::failover::Setback;
 use crate::{
     Run, Tracker, Wait,
-    failover::{Crashes, Failover, Failure, Finding, News, Probe, Rank, Running, worst_of},
+    failover::{Crashes, Failover, Failure, Finding, News, Probe, Rank, Ranks, Running, worst_of},
     replay::Replay,
 };
 
@@ -65,20 +67,34 @@ pub struct Retries<'a> {
     last_death: Instant,
 }
 
-impl<'a> Retries<'a> {
-    /// `snapshot` is that of the run's view.
-    pub fn new(snapshot: &'a Snapshot, run: &Run, work: &Work) -> Self {
-        let (catalog, tracker, view) = (run.scope.node.catalog.clone(), run.scope.tracker.clone(), &run.view);
+/// What speaks against the nodes before a statement has tried any.
+struct Verdicts {
+    advice: Ranks,
+    down: Vec<NodeId>,
+    early: Vec<NodeId>,
+}
+
+impl Verdicts {
+    fn of(pin: &Pin, snapshot: &Snapshot, catalog: &Catalog, work: &Work) -> Self {
         let latest = catalog.latest();
-        let doubted = view.slow().iter().map(|&node| (node, Rank::Doubted));
+        let doubted = pin.slow().iter().map(|&node| (node, Rank::Doubted));
         let neighbours = catalog.suspected().into_iter().flat_map(|node| neighbours_of(snapshot, node));
         // An owner makes a shard's new segments on its own disk.
         let full = latest.members().iter().filter(|it| it.is_full && work.writes()).map(|it| (it.id, Rank::Full));
         let gone = snapshot.members().iter().filter(|it| is_gone(&latest, it.id)).map(|it| (it.id, Rank::Out));
         let advice = worst_of(doubted.chain(neighbours.map(|node| (node, Rank::Neighbour))).chain(full).chain(gone));
-        let (early_verdicts, down): (Vec<_>, Vec<_>) = (view.down().iter())
+        let (early, down) = (pin.down().iter())
             .filter(|&node| advice.get(node) != Some(&Rank::Out))
-            .partition(|&&node| matches!(view.verdict(node), Some(Verdict::Unwell(_))));
+            .partition(|&&node| matches!(pin.verdict(node), Some(Verdict::Unwell(_))));
+        Self { advice, down, early }
+    }
+}
+
+impl<'a> Retries<'a> {
+    /// `snapshot` is that of the run's view.
+    pub fn new(snapshot: &'a Snapshot, run: &Run, work: &Work) -> Self {
+        let (catalog, tracker) = (run.scope.node.catalog.clone(), run.scope.tracker.clone());
+        let Verdicts { advice, down, early: early_verdicts } = Verdicts::of(&run.view.pin, snapshot, &catalog, work);
         let (now, stopwatch) = (Instant::now(), Stopwatch::start(&tracker));
         Self {
             failover: Failover::new(snapshot.shard_map(), advice, &down),
@@ -106,6 +122,21 @@ impl<'a> Retries<'a> {
             news.ranks.entry(node).or_insert(Rank::Unwell(Condition::Slow));
         }
         self.failover.begin(&news).to_vec()
+    }
+
+    /// As `begin`, once the attempt has its ticket. None unless it has waited so long that nodes may have gone or come back.
+    pub async fn begin_anew(&mut self, run: &Run, work: &Work) -> Option<Vec<NodeId>> {
+        if self.attempt.queued() < VERDICTS_STALE_AFTER {
+            return None;
+        }
+        if run.totals.attempts == 0
+            && let Ok(Ok(pin)) = timeout(VERDICTS_STALE_AFTER, Deadline::default().within(self.catalog.pin())).await
+        {
+            let Verdicts { advice, down, early } = Verdicts::of(&pin, &run.view.snapshot, &self.catalog, work);
+            self.failover.reconsider(advice, &down);
+            self.early_verdicts = early;
+        }
+        Some(self.begin())
     }
 
     fn news(&self) -> News {
@@ -348,7 +379,11 @@ impl Stopwatch {
 
     /// Without the wait for a ticket. The queue itself counts that against the deadline, and only during an outage.
     fn outside_queue(&self) -> Duration {
-        self.started.elapsed().saturating_sub(self.tracker.queued().saturating_sub(self.queued_before))
+        self.started.elapsed().saturating_sub(self.queued())
+    }
+
+    fn queued(&self) -> Duration {
+        self.tracker.queued().saturating_sub(self.queued_before)
     }
 }
 

@@ -315,6 +315,9 @@ pub const FAILURE_NOTICED_WITHIN: Duration = seconds(4);
 /// An attempt looks at least this often at what is known of other nodes.
 pub const SUSPECTS_READ_EVERY: Duration = millis(200);
 
+/// A statement that has waited this long for its ticket chooses its nodes again.
+pub const VERDICTS_STALE_AFTER: Duration = seconds(1);
+
 /// The most that one round of a commit counts as lost. It leaves time to give the commit up.
 pub const LOST_COMMIT_ROUND: Duration = seconds(12);
 

@@ -115,9 +115,14 @@ pub struct Roster<'a> {
 impl<'a> Roster<'a> {
     pub fn new(map: &'a ShardMap, advice: Ranks, down: &[NodeId]) -> Self {
         let (absences, strikes, ranks, avoided) = Default::default();
-        let mut roster = Self { map: Cow::Borrowed(map), advice, absences, strikes, ranks, avoided };
-        down.iter().for_each(|&node| roster.note(node, Reason::Reported, Vec::new()));
+        let mut roster = Self { map: Cow::Borrowed(map), advice: Ranks::new(), absences, strikes, ranks, avoided };
+        roster.reconsider(advice, down);
         roster
+    }
+
+    pub fn reconsider(&mut self, advice: Ranks, down: &[NodeId]) {
+        (self.advice, self.absences) = (advice, Vec::new());
+        down.iter().for_each(|&node| self.note(node, Reason::Reported, Vec::new()));
     }
 
     pub fn set_map(&mut self, map: ShardMap) {

@@ -65,8 +65,14 @@ impl Judge {
         let now = self.now;
         match evidence {
             Evidence::Failed(nodes) => nodes.into_iter().for_each(|node| self.reachability.suspect(node)),
+            // It has found everybody silent, and its complaints arrive when the leader is too busy for a fair hearing.
+            Evidence::Silent(nodes) if self.was_away(from) => self.hear(from, Evidence::Failed(nodes)),
             Evidence::Silent(nodes) => nodes.into_iter().for_each(|node| self.reachability.accuse_of_silence(node)),
-            Evidence::PacketLoss(nodes) => self.links.complain(from, &nodes, now),
+            Evidence::PacketLoss(mut nodes) => {
+                // What was sent to a node while it was away still waits for TCP's next try.
+                nodes.retain(|&node| !self.reachability.has_just_returned(node));
+                self.links.complain(from, &nodes, now)
+            }
             Evidence::Late { nodes, took } => self.stragglers.complain(&nodes, took, self.member_count, now),
             Evidence::Outrun(node) => self.stragglers.quarantine(node, self.member_count, now),
             Evidence::Vitals(readings) => self.progress.hear(from, readings, now),
@@ -86,6 +92,10 @@ impl Judge {
             }
             Evidence::Behind => drop(self.behind.insert(from, now + BEHIND_LASTS)),
         }
+    }
+
+    fn was_away(&self, node: NodeId) -> bool {
+        self.reachability.down_for(node, self.now).is_some() || self.reachability.has_just_returned(node)
     }
 
     /// A statement has started. Complaints of lateness are weighed against these.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use model::NodeId;
-use timeouts::{CHECK_EVERY, HEARING};
+use timeouts::{CHECK_EVERY, HEALING, HEARING, NOTICE_LASTS};
 
 use super::Member;
 
@@ -21,6 +21,8 @@ pub struct Reachability {
     checks: BTreeMap<NodeId, bool>,
     /// Nodes that were down or said to be silent, and whose return is still news.
     returned: BTreeSet<NodeId>,
+    /// Until when each node that was down for long is still finding its way back.
+    healing: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Default)]
@@ -62,6 +64,9 @@ impl Reachability {
     pub fn checked(&mut self, node: NodeId, has_answered: bool, now: Duration) {
         let counts = self.checks.remove(&node) == Some(true);
         if has_answered {
+            if self.down_for(node, now) >= Some(NOTICE_LASTS) {
+                self.healing.insert(node, now + HEALING);
+            }
             let was_away = |it: Suspect| it.down_since.is_some() || it.silence == Silence::Published;
             self.returned.extend(self.suspects.remove(&node).is_some_and(was_away).then_some(node));
         } else if let Some(suspect) = self.suspects.get_mut(&node).filter(|_| counts) {
@@ -73,6 +78,7 @@ impl Reachability {
     /// Gives the nodes to check.
     pub fn tick(&mut self, members: &[Member], now: Duration) -> Vec<NodeId> {
         self.suspects.retain(|node, _| members.binary_search_by_key(node, |member| member.id).is_ok());
+        self.healing.retain(|_, ends| now < *ends);
         let is_due =
             |(node, suspect): &(&NodeId, &Suspect)| suspect.next_check <= now && !self.checks.contains_key(node);
         let mut due: Vec<_> = self.suspects.iter().filter(is_due).collect();
@@ -106,6 +112,10 @@ impl Reachability {
 
     pub fn take_returned(&mut self) -> Vec<NodeId> {
         Vec::from_iter(std::mem::take(&mut self.returned))
+    }
+
+    pub fn has_just_returned(&self, node: NodeId) -> bool {
+        self.healing.contains_key(&node)
     }
 
     pub fn down(&self) -> impl Iterator<Item = NodeId> {

@@ -372,3 +372,35 @@ fn an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody() {
     // The peers that are surveyed are drawn at random.
     crate::known_bug::may_show("no node is blamed for an overload of all", court.verdicts.is_empty());
 }
+
+/// Nodes 2 and 3, a whole domain, are cut off for 20 seconds. At first that looks like a lossy link.
+fn after_a_cut() -> Court {
+    let mut court = Court::new(12, 2);
+    court.silent = vec![NodeId(2), NodeId(3)];
+    assert_eq!(court.lose_packets(|_, of| of == 1), [2, 3]);
+    court.pass(20.0);
+    assert_eq!(court.judge.take_returned(), []);
+    court.silent.clear();
+    court.pass(1.5);
+    court.transcript();
+    court
+}
+
+#[test]
+fn a_domain_that_was_cut_off_is_announced_as_back_and_its_link_is_not_blamed() {
+    let mut court = after_a_cut();
+    assert_eq!(court.judge.take_returned(), [NodeId(2), NodeId(3)]);
+    court.lose_packets(|_, of| of == 1);
+    court.pass(2.5);
+    assert_eq!((court.judge.verdicts(), court.judge.take_returned()), (BTreeMap::new(), vec![]));
+}
+
+#[test]
+fn a_node_that_was_cut_off_gets_nobody_named_as_silent() {
+    let mut court = after_a_cut();
+    // It is only too busy to answer within its hearing.
+    court.silent = vec![NodeId(7)];
+    court.judge.hear(NodeId(2), Evidence::Silent(vec![NodeId(7)]));
+    court.pass(1.0);
+    assert_eq!(court.transcript(), [""; 0]);
+}
