@@ -15,8 +15,9 @@ use crate::{
     vitals::{Probes, Wakes, longest_stall},
 };
 
-/// If more peers than this stay silent, a part of the cluster is cut off. It is not some links that are lost.
-const FEW_PEERS: usize = 8;
+/// If more peers than this stay silent, a part of the cluster is cut off. It is not some links that are lost. An idle node
+/// on the far side may know of no more than the five voters.
+const FEW_PEERS: usize = 4;
 
 /// What one node knows of its own progress and of its peers, without asking anybody.
 ///
@@ -37,6 +38,8 @@ pub struct Monitor {
     away: BTreeMap<NodeId, Duration>,
     /// Until when each node counts as on the far side of a cut.
     cut_off: BTreeMap<NodeId, Duration>,
+    /// Until when all do, because this node has just come back from there itself.
+    healing_ends: Duration,
     /// Until when each is suspected for its link. Such a node does answer, so an answer does not clear it.
     lossy: BTreeMap<NodeId, Duration>,
     /// As of the last bulletin, which may name this node too.
@@ -198,13 +201,16 @@ impl Monitor {
 
     /// The leader reaches these nodes again. If this one is among them, the silence of its peers was of its own making.
     pub fn hear_of_return(&mut self, me: NodeId, nodes: &[NodeId]) {
+        if nodes.contains(&me) && !self.cut_off.is_empty() {
+            self.healing_ends = self.now + HEALING;
+        }
         let all = nodes.contains(&me).then(|| Vec::from_iter(self.away.keys().chain(self.silent.keys()).copied()));
         all.as_deref().unwrap_or(nodes).iter().for_each(|&node| self.heard_from(node));
     }
 
     /// Whether the peer is one of many that stay silent, or was until a moment ago. A way around is then unlikely to exist.
     pub fn is_cut_off(&self, peer: NodeId) -> bool {
-        self.cut_off.contains_key(&peer)
+        self.cut_off.contains_key(&peer) || self.now < self.healing_ends
     }
 
     pub fn request_failed(&mut self, peer: NodeId) {

@@ -3,7 +3,7 @@
 use std::{path::Path, time::Duration};
 
 use model::Value;
-use timeouts::{PROMISED_DELAY, PROMISED_ERROR};
+use timeouts::{PROMISED_DELAY, PROMISED_ERROR, RETURN_PROBE};
 
 use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::PROMPT};
 
@@ -32,13 +32,13 @@ impl Cut {
         let mut cut = Self { near: cluster.machines_but(&far), far, cluster, history };
         cut.cluster.execute(1, "CREATE TABLE t AS SELECT n, n % 1000 AS k FROM generate_series(1, 5000) n").unwrap();
         for machine in cut.cluster.machines() {
-            cut.cluster.execute(machine, &shuffle("before")).unwrap();
+            cut.cluster.execute(machine, &shuffle("earlier")).unwrap();
         }
         cut.cluster.isolate(&cut.far);
         for turn in 0..80 {
             let machine = cut.near[turn % cut.near.len()];
             cut.history.read(&mut cut.cluster, machine);
-            cut.cluster.submit(machine, &shuffle("during"));
+            cut.cluster.submit(machine, &shuffle("meanwhile"));
             cut.cluster.run_for(STEP);
         }
         cut
@@ -46,9 +46,12 @@ impl Cut {
 
     /// The most that a statement with this label has needed.
     fn most_attempts(&mut self, label: &str) -> i64 {
-        let query = format!("SELECT max(attempts)::bigint FROM shardline.history WHERE query LIKE '/* {label} %'");
-        let Value::Int(most) = self.cluster.execute(1, &query).unwrap()[0][0] else { panic!("none is {label}") };
-        most
+        let query = format!(
+            "SELECT max(attempts)::bigint FROM shardline.queries WHERE query LIKE 'SELECT count(*) AS {label} %'"
+        );
+        let answers =
+            self.cluster.machines().into_iter().flat_map(|it| self.cluster.execute(it, &query).unwrap().concat());
+        answers.filter_map(|most| if let Value::Int(most) = most { Some(most) } else { None }).max().unwrap()
     }
 
     /// Whatever still waits gets its answer, and nothing of the cut is left for later statements to meet.
@@ -57,14 +60,16 @@ impl Cut {
         self.cluster.run_for(PROMISED_DELAY);
         for operation in &self.history.operations {
             let (ended, outcome) = operation.reply.get().unwrap_or_else(|| panic!("{operation} still waits"));
-            let is_excused = |error: &model::Error| *ended <= healed && error.message.contains("no reachable replica");
+            let is_excused = |error: &model::Error| {
+                *ended <= healed + RETURN_PROBE && error.message.contains("no reachable replica")
+            };
             assert!(outcome.as_ref().err().is_none_or(is_excused), "{operation}, at {ended:?}: {outcome:?}");
         }
         let not_up = "SELECT node, reason FROM shardline.nodes WHERE state <> 'up' OR reason LIKE '%link%'";
         assert_eq!(self.cluster.execute(1, not_up).unwrap(), Vec::<Vec<Value>>::new());
         let (began, mut sent) = (self.cluster.now(), Vec::new());
         for machine in self.cluster.machines().into_iter().cycle().take(2 * MACHINES) {
-            sent.push((self.cluster.now(), self.cluster.submit(machine, &shuffle("after"))));
+            sent.push((self.cluster.now(), self.cluster.submit(machine, &shuffle("later"))));
             self.cluster.run_for(STEP);
         }
         self.cluster.run_for(PROMISED_ERROR);
@@ -72,14 +77,16 @@ impl Cut {
             let (ended, outcome) = reply.get().unwrap();
             assert!(outcome.is_ok() && *ended - sent < PROMPT, "{:?} after {began:?}: {outcome:?}", (sent, ended));
         }
-        assert_eq!(self.most_attempts("after"), 1);
+        // One that meets the cut, one that finds a shard without a replica, and one once that is back.
+        let attempts = ["meanwhile", "later"].map(|label| self.most_attempts(label));
+        assert!(matches!(attempts, [..=3, 1]), "{attempts:?}");
         self.history.check();
     }
 }
 
 /// Every node sends rows to every other.
 fn shuffle(label: &str) -> String {
-    format!("/* {label} */ SELECT count(*) FROM t one JOIN t other ON one.k + 1 = other.k")
+    format!("SELECT count(*) AS {label} FROM t one JOIN t other ON one.k + 1 = other.k")
 }
 
 #[test]
@@ -87,11 +94,6 @@ fn statements_wait_out_a_large_cut_without_working_in_vain_and_later_ones_meet_n
     Runner::new(0..2).expect_no_failure(|seed, root| {
         let mut cut = Cut::new(seed, root);
         cut.cluster.heal();
-        let attempts = {
-            let query = "SELECT max(attempts)::bigint FROM shardline.queries WHERE query LIKE '/* during %'";
-            cut.cluster.execute(cut.near[1], query).unwrap().concat()
-        };
-        assert!(matches!(attempts[..], [Value::Int(1..=3)]), "{attempts:?}");
         cut.recovers();
     });
 }
