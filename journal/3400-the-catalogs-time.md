@@ -39,4 +39,4 @@ The first mend of that allowed five seconds, and its own test failed in the last
 
 A commit is stamped as it goes into the log, and takes effect once a majority has stored it. While the followers' disks stall, a query still sees the old rows, and a later `AS OF` of that time the new.
 Making snapshots wait for the commit would let a slow disk stop reads. A second entry that records when the first took effect would double the syncs just when they are slow, and could be lost with the leader.
-Sending that time with the next commit's decision looks right, and was not built for lack of time. A test that is expected to fail shows the case.
+Sending that time with the next commit's decision [was built later](4290-when-a-commit-took-effect.md).

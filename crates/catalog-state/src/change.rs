@@ -180,6 +180,8 @@ pub enum Change {
     },
     /// The leader adds this to every commit, as it puts it into the log.
     Decided(crate::Decision),
+    /// The leader puts this just before `Decided`.
+    TookEffect(crate::state::effects::Effects),
 }
 
 impl Change {

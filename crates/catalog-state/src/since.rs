@@ -44,7 +44,7 @@ impl Command {
             Self::BeginWrites(_) => V3,
             Self::DrawWithOffset { .. } => ClusterVersion::V5,
             Self::KeepReadable(_) => ClusterVersion::V7,
-            Self::EndDrains(_) => ClusterVersion::V10,
+            Self::EndDrains(_) | Self::TookEffect(_) => ClusterVersion::V10,
         }
     }
 }
@@ -91,7 +91,7 @@ impl Change {
             Self::Partitions { .. } | Self::TakeTurn { .. } => ClusterVersion::V4,
             Self::SetCounter { .. } => ClusterVersion::V5,
             Self::HoldWriters { .. } | Self::Waited(_) => ClusterVersion::V6,
-            Self::Decided(_) => ClusterVersion::V10,
+            Self::Decided(_) | Self::TookEffect(_) => ClusterVersion::V10,
             Self::Subscription(change) => change.since(),
             Self::Time(_) | Self::Clone { .. } | Self::Purge(_) | Self::Disown { .. } => ClusterVersion::V8,
         }

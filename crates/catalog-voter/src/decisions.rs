@@ -10,10 +10,11 @@ use catalog_state::{
 use futures::future::join_all;
 use memory::DiskSpace;
 use model::{ClusterVersion, Error, NodeId, Result, SqlState, TableId};
+use openraft::async_runtime::WatchReceiver;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
-use crate::{clock::Clock, disk::blocking, verdicts::call, voter::Voter};
+use crate::{clock::Clock, disk::blocking, raft::Vote, verdicts::call, voter::Voter};
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 
@@ -132,24 +133,47 @@ impl Voter {
     /// The answer to `Request::Began`, with which every reading of a table's past begins.
     pub(super) async fn began(&self, table: TableId) -> Option<Result<Option<Began>>> {
         let read = move |_: &_, rows: &_| Ok((history::began(rows, table)?, moments::last(rows)?));
-        let (began, last) = self.machine.read(read).await.ok()?;
         if self.machine.applied().borrow().cluster_version < ClusterVersion::V10 {
-            return Some(Ok(began));
+            return Some(Ok(self.machine.read(read).await.ok()?.0));
         }
-        let survey = &mut self.office.lock().survey;
-        let (steady, wall) = survey.read_clocks();
-        if survey.clock.unambiguous_time(steady, wall).is_some_and(|now| !moments::is_set_back(last, now)) {
-            return Some(Ok(began));
+        let look = || {
+            let survey = &mut self.office.lock().survey;
+            let (steady, wall) = survey.read_clocks();
+            let now = survey.clock.unambiguous_time(steady, wall)?;
+            Some((now, self.machine.delays.lock().corrections(table, now)))
+        };
+        let before = look();
+        let (began, last) = self.machine.read(read).await.ok()?;
+        if let Some(((_, earlier), (now, later))) = before.zip(look())
+            && !moments::is_set_back(last, now)
+        {
+            return Some(Ok(began.map(earlier).map(later)));
         }
         let error =
             Error::new(SqlState::NOT_IN_PREREQUISITE_STATE, "the clocks have been set back, so times are in doubt");
         Some(Err(error.with_hint("Try again in a minute, after any write.")))
     }
 
-    /// Adds the decision if the command is a commit, which must then go into the log at once.
+    /// The next leader might not know of them.
+    pub(super) async fn tell_long_delays(&self) -> Infallible {
+        loop {
+            sleep(LOOK_EVERY).await;
+            let vote = self.own_vote();
+            if self.machine.delays.lock().has_long_one(vote) {
+                self.propose(Command::TookEffect(Default::default())).await;
+            }
+        }
+    }
+
+    fn own_vote(&self) -> Vote {
+        self.raft.server_metrics().borrow_watched().vote
+    }
+
+    /// Adds the decision if the command is a commit, and the effects of earlier ones. It must then go into the log at once.
     pub(super) async fn decide(&self, command: &mut Command) {
-        let Command::Commit { changes, .. } = command else { return };
-        if self.machine.applied().borrow().cluster_version < ClusterVersion::V10 {
+        if !matches!(command, Command::Commit { .. } | Command::TookEffect(_))
+            || self.machine.applied().borrow().cluster_version < ClusterVersion::V10
+        {
             return;
         }
         let decision = loop {
@@ -158,7 +182,14 @@ impl Voter {
             }
             sleep(Duration::from_millis(2)).await;
         };
-        changes.last_part.push(Change::Decided(decision));
+        let (vote, applied) = (self.own_vote(), self.machine.applied().borrow().version);
+        let effects = self.machine.delays.lock().propose(vote, applied, decision.time.micros);
+        match command {
+            Command::Commit { changes, .. } => {
+                changes.last_part.extend([Change::TookEffect(effects), Change::Decided(decision)])
+            }
+            other => *other = Command::TookEffect(effects),
+        }
     }
 
     /// None while a new leader has yet to hear the others.

@@ -80,6 +80,7 @@ impl Voter {
         tokio::select! {
             never = self.end_leases(node) => never,
             never = self.survey_voters(node) => never,
+            never = self.tell_long_delays() => never,
             never = self.hold_bookmarks(node) => never,
             never = self.announce_versions(node) => never,
             never = self.judge_nodes(node) => never,

@@ -16,6 +16,7 @@ mod bookmarks;
 mod clock;
 mod confirm;
 mod decisions;
+mod delays;
 mod disk;
 #[cfg(test)]
 mod disk_tests;

@@ -1,11 +1,12 @@
 use std::{io, sync::Arc};
 
 use bytes::Bytes;
-use catalog_copy::HistoryMark;
+use catalog_copy::{HistoryMark, now_micros};
 use catalog_state::{
-    Change, Decision, Limits,
+    Change, Decision, Limits, Stamp,
     state::{
         Command, Intents, Outcome, State,
+        effects::Begun,
         inventory::Inventory,
         readable::Readable,
         rows::{FrozenRows, ROWS, ReadRows, Rows, Space},
@@ -26,6 +27,7 @@ use tokio::{
 };
 
 use crate::{
+    delays::{Delays, Proposer},
     disk::{Disk, blocking},
     epochs::{self, Epoch},
     log::Log,
@@ -56,6 +58,9 @@ pub struct Machine {
     scanning: Arc<Mutex<()>>,
     /// The time of the last commit on which the clocks agreed, and when that was applied here.
     last_sure_time: Arc<RwLock<Option<(i64, Instant)>>>,
+    pub(super) delays: Arc<parking_lot::Mutex<Delays>>,
+    /// Where the log ended when this process started. Nobody knows when the entries before took effect.
+    first_new_index: u64,
 }
 
 /// What the I/O thread needs to know of the state, which it must never wait for.
@@ -84,6 +89,8 @@ impl Machine {
         replay(&disk, &mut state)?;
         let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
         Ok(Self {
+            first_new_index: disk.log_file.indexes().end,
+            delays: Arc::default(),
             disk,
             applied,
             state: Arc::new(RwLock::new(Some(state))),
@@ -159,6 +166,26 @@ impl Machine {
         .await
     }
 
+    /// `are_own` says which of the entries this voter has proposed.
+    async fn apply_and_time(&self, entries: Vec<LogEntry>, are_own: Vec<bool>) -> io::Result<Vec<Outcome>> {
+        let told = entries.iter().filter_map(|entry| Some(command_of(entry)?.effects()?.through)).max();
+        let is_new = |entry: &LogEntry| entry.log_id.index >= self.first_new_index;
+        let times = Vec::from_iter(entries.iter().map(|entry| (time_of(entry), is_new(entry))));
+        let before = self.applied.borrow().version;
+        self.delays.lock().begin_applying(before);
+        let applied = self.write(|state, rows| apply_and_tell(state, rows, entries)).await?;
+        let (mut delays, mut outcomes) = (self.delays.lock(), Vec::new());
+        for (((outcome, begun), (time, is_new)), is_own) in applied.into_iter().zip(times).zip(are_own) {
+            if let Some((begun, time)) = begun.zip(time).filter(|_| is_own || is_new) {
+                let proposer = if is_own { Proposer::ThisVoter } else { Proposer::Another(now_micros()) };
+                delays.note_applied(begun, time.micros, proposer);
+            }
+            outcomes.push(outcome);
+        }
+        delays.end_applying(told);
+        Ok(outcomes)
+    }
+
     pub async fn image(&self) -> io::Result<SnapshotOf<Types, Image>> {
         self.read(|_, rows| {
             let mut all = rows.0.range_owned(..).map_err(io::Error::other)?;
@@ -202,12 +229,20 @@ fn replay(disk: &Disk, state: &mut State) -> io::Result<()> {
 }
 
 pub fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>) -> io::Result<Vec<Outcome>> {
+    Ok(apply_and_tell(state, rows, entries)?.into_iter().map(|(outcome, _)| outcome).collect())
+}
+
+fn apply_and_tell(
+    state: &mut State,
+    rows: &mut Rows,
+    entries: Vec<LogEntry>,
+) -> io::Result<Vec<(Outcome, Option<Begun>)>> {
     let mut progress = progress(rows)?;
     let mut outcomes = Vec::new();
     for entry in entries {
         progress.last_log_id = Some(entry.log_id);
         let (before, author) = (state.records.version, epochs::author_of(&entry));
-        outcomes.push(match entry.payload {
+        let outcome = match entry.payload {
             EntryPayload::Blank => Ok(0),
             EntryPayload::Normal(proposal) => state.apply(rows, proposal.command)?,
             EntryPayload::Membership(membership) => {
@@ -215,7 +250,8 @@ pub fn apply_entries(state: &mut State, rows: &mut Rows, entries: Vec<LogEntry>)
                 progress.last_membership = openraft::StoredMembership::new(Some(entry.log_id), membership);
                 state.apply(rows, voters)?
             }
-        });
+        };
+        outcomes.push((outcome, state.take_begun()));
         if state.records.version > before {
             epochs::extend(rows, before, author)?;
         }
@@ -241,10 +277,10 @@ impl RaftStateMachine<Types> for Machine {
         while let Some(batch) = batches.next().await {
             let (entries, responders): (Vec<_>, Vec<_>) = batch.map_err(|failed| failed.1)?.into_iter().unzip();
             let (bytes, last) = (model::encoded_len(&entries), entries.last().map(|entry| entry.log_id));
-            if let Some(micros) = entries.iter().rev().find_map(sure_time) {
+            if let Some(Stamp { micros, .. }) = entries.iter().rev().filter_map(time_of).find(|it| it.is_settled) {
                 *self.last_sure_time.write() = Some((micros, Instant::now()));
             }
-            let outcomes = self.write(|state, rows| apply_entries(state, rows, entries)).await?;
+            let outcomes = self.apply_and_time(entries, responders.iter().map(Option::is_some).collect()).await?;
             self.disk.log_file.note(|marks| marks.applied = last);
             self.applied.send_modify(|applied| applied.log_bytes += bytes);
             for (responder, outcome) in responders.into_iter().zip(outcomes) {
@@ -311,12 +347,14 @@ impl Applied {
     }
 }
 
-fn sure_time(entry: &LogEntry) -> Option<i64> {
-    let EntryPayload::Normal(Proposal { command: Command::Commit { changes, .. }, .. }) = &entry.payload else {
-        return None;
-    };
+fn command_of(entry: &LogEntry) -> Option<&Command> {
+    if let EntryPayload::Normal(Proposal { command, .. }) = &entry.payload { Some(command) } else { None }
+}
+
+fn time_of(entry: &LogEntry) -> Option<Stamp> {
+    let Command::Commit { changes, .. } = command_of(entry)? else { return None };
     let Change::Decided(Decision { time, .. }) = changes.last_part.last()? else { return None };
-    time.is_settled.then_some(time.micros)
+    Some(*time)
 }
 
 fn broken() -> io::Error {

@@ -328,6 +328,7 @@ impl Voter {
         let confirmer = self.confirmer.clone();
         let confirm = move |_| async move { confirmer.is_current().await };
         self.confirmations.share(&Handle::current(), confirm).await.filter(|&(still_leads, _)| still_leads)?;
+        self.machine.delays.lock().note_snapshot();
         let (feed, mark) = self.small_feed();
         let mut office = self.office.lock();
         let tickets_lent = (0..statements).take_while(|lent| office.queue.lend(from, loans_in_use + lent)).count();

@@ -308,22 +308,81 @@ fn no_deleted_row_is_read_as_of_now_after_all_clocks_were_set_back() {
     });
 }
 
+/// With the times before, during and after an INSERT that waits for the disks of the followers.
+fn after_a_stalled_commit(seed: u64, root: &Path) -> (Cluster, [String; 3]) {
+    let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
+    cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k").unwrap();
+    let look = |cluster: &mut Cluster| match &cluster.execute(1, "SELECT now()::text, count(*) FROM t").unwrap()[0][..]
+    {
+        [Value::Text(time), Value::Int(count)] => (time.clone(), *count),
+        seen => panic!("{seen:?}"),
+    };
+    let before = look(&mut cluster);
+    cluster.holds_commits.send_replace(true);
+    let reply = cluster.submit(1, "BEGIN; INSERT INTO t VALUES (2); COMMIT");
+    cluster.run_for(Duration::from_secs(1));
+    [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
+    cluster.holds_commits.send_replace(false);
+    cluster.run_for(Duration::from_millis(120));
+    let during = look(&mut cluster);
+    [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
+    cluster.await_reply(&reply).unwrap();
+    let after = look(&mut cluster);
+    assert_eq!([before.1, during.1, after.1], [1, 1, 2]);
+    (cluster, [before.0, during.0, after.0])
+}
+
+fn count_as_of(cluster: &mut Cluster, time: &str) -> std::result::Result<Value, SqlState> {
+    let count = cluster.execute(2, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
+    count.map(|rows| rows[0][0].clone()).map_err(|error| error.state)
+}
+
+fn restart(cluster: &mut Cluster, machines: &[usize]) {
+    machines.iter().for_each(|&machine| cluster.kill(machine));
+    cluster.run_for(Duration::from_secs(10));
+    machines.iter().for_each(|&machine| cluster.start(machine));
+    cluster.await_all_up();
+}
+
 #[test]
 fn a_commit_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_took_effect() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let (mut cluster, times) = after_a_stalled_commit(seed, root);
+        let check = |cluster: &mut Cluster| {
+            let counts = times.each_ref().map(|time| count_as_of(cluster, time));
+            assert_eq!(counts, [Ok(Value::Int(1)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(2))]);
+        };
+        check(&mut cluster);
+        // The delay reaches the log with the next commit, or else by itself.
+        match seed {
+            0 => {}
+            1 => drop(cluster.execute(1, "CREATE TABLE other (k int)").unwrap()),
+            _ => cluster.run_for(Duration::from_secs(1)),
+        }
+        if seed > 0 {
+            restart(&mut cluster, if seed == 3 { &[1] } else { &[1, 2, 3] });
+            check(&mut cluster);
+        }
+        cluster.execute(1, "TRUNCATE t").unwrap();
+        check(&mut cluster);
+    });
+}
+
+#[test]
+fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
+    Runner::new(0..3).expect_no_failure(|seed, root| {
+        let (mut cluster, [_, during, _]) = after_a_stalled_commit(seed, root);
+        restart(&mut cluster, &[1]);
+        assert_eq!(count_as_of(&mut cluster, &during), Err(SqlState::NOT_IN_PREREQUISITE_STATE));
+    });
+}
+
+#[test]
+fn a_wait_for_the_voters_disks_outlasts_a_restart_of_all_just_after_it() {
     Runner::new(0..1).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
-        cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k").unwrap();
-        cluster.holds_commits.send_replace(true);
-        let reply = cluster.submit(1, "BEGIN; INSERT INTO t VALUES (2); COMMIT");
-        cluster.run_for(Duration::from_secs(1));
-        [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
-        cluster.holds_commits.send_replace(false);
-        cluster.run_for(Duration::from_millis(100));
-        let seen = cluster.execute(1, "SELECT now()::text, count(*) FROM t").unwrap().remove(0);
-        let [Value::Text(time), Value::Int(1)] = &seen[..] else { panic!("{seen:?}") };
-        [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
-        cluster.await_reply(&reply).unwrap();
-        let then = cluster.execute(1, &format!("SELECT count(*) FROM t FOR SYSTEM_TIME AS OF '{time}'"));
-        known_bug::shows("AS OF shows no commit that was still under way", then != Ok(vec![vec![Value::Int(2)]]));
+        let (mut cluster, [_, during, _]) = after_a_stalled_commit(seed, root);
+        restart(&mut cluster, &[1, 2, 3]);
+        let held = count_as_of(&mut cluster, &during) != Ok(Value::Int(2));
+        known_bug::may_show("AS OF shows no commit that was still under way", held);
     });
 }

@@ -68,6 +68,7 @@ impl Snapshot {
             | Change::ExpectToDrop(_)
             | Change::ConfirmedAt(_)
             | Change::Decided(_)
+            | Change::TookEffect(_)
             | Change::KeepThreeHolders => {}
             Change::HoldWriters { .. } | Change::Waited(_) | Change::Time(_) | Change::Disown { .. } => {}
             Change::Clone { source, table } => {

@@ -52,6 +52,8 @@ pub(super) struct Commit<'a> {
     pub purged: BTreeSet<TableId>,
     pub disowned: Vec<super::history::Disowned>,
     pub decision: Option<crate::Decision>,
+    /// The commits after this version had not taken effect when it got its time.
+    pub in_effect: Option<Version>,
     /// The source of each of its clones.
     pub cloned: Vec<TableId>,
     /// What the sequences of its clones begin with, unless it sets them itself.
@@ -104,6 +106,7 @@ impl<'base> Commit<'base> {
             purged: BTreeSet::new(),
             disowned: Vec::new(),
             decision: None,
+            in_effect: None,
             cloned: Vec::new(),
             inherited_counts: Vec::new(),
             named,
@@ -292,6 +295,7 @@ impl<'base> Commit<'base> {
             }
             Change::Waited(millis) => self.waited_millis = millis,
             Change::Time(micros) => self.time = Some(micros),
+            Change::TookEffect(effects) => self.in_effect = Some(effects.through),
             Change::Decided(decision) => self.decision = Some(decision),
             Change::Clone { source, table } => self.clone_table(rows, source, table)?,
             Change::Disown { role, heir } => self.disowned.push((role, heir)),

@@ -25,6 +25,7 @@ use super::{
     commit::Commit,
     counters,
     draft::Draft,
+    effects::Begun,
     moments::Moment,
     objects::{self, Kind, NEWEST, Object, ObjectKey, Objects, Overlay},
     room::Budget,
@@ -71,6 +72,14 @@ pub fn began(rows: &impl ReadRows, table: TableId) -> io::Result<Option<Began>> 
 
 fn began_key(table: TableId) -> Vec<u8> {
     Space::Began.key([table.0.into()])
+}
+
+/// Has the table's state begin no earlier than at this time, if it is still the one from that version.
+pub(super) fn delay(rows: &mut Rows, table: TableId, version: Version, micros: i64) -> io::Result<()> {
+    match began(rows, table)?.filter(|it| it.version == version && it.micros < micros) {
+        Some(began) => rows.write(&began_key(table), &Began { micros, ..began }),
+        None => Ok(()),
+    }
 }
 
 /// For a table that is dropped.
@@ -152,7 +161,8 @@ impl Plan {
                     plan.spares.get(&table).is_some_and(Spare::is_routine),
                 )?
             {
-                plan.kept.push((table, began.map(|it| it.micros), ending));
+                let in_effect = began.filter(|it| commit.in_effect.is_none_or(|through| it.version <= through));
+                plan.kept.push((table, in_effect.map(|it| it.micros), ending));
             }
             plan.changed.push((table, rested_at));
         }
@@ -160,14 +170,15 @@ impl Plan {
     }
 
     /// Just before the commit's version is published.
-    pub fn record(&self, rows: &mut Rows, version: Version) -> io::Result<()> {
+    pub fn record(&self, rows: &mut Rows, version: Version) -> io::Result<Option<Begun>> {
         let Some(now) = self.now.filter(|_| !self.changed.is_empty()) else {
-            return self.changed.iter().try_for_each(|&(table, _)| forget(rows, table));
+            return self.changed.iter().try_for_each(|&(table, _)| forget(rows, table)).map(|()| None);
         };
         for &(table, rested_at) in &self.changed {
             rows.write(&began_key(table), &Began { version, micros: now.latest, rested_at })?;
         }
-        now.record(rows)
+        now.record(rows)?;
+        Ok(Some(Begun { version, micros: now.latest, tables: self.changed.iter().map(|it| it.0).collect() }))
     }
 }
 

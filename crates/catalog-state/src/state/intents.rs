@@ -93,7 +93,7 @@ impl State {
                     super::dropped::record(rows, &mut commit, last_table)?;
                 }
                 let draft = commit.draft;
-                history.record(rows, version)?;
+                self.last_begun.0 = history.record(rows, version)?;
                 self.publish(rows, draft)?;
                 let committed = self.records.version;
                 // Only now, since the commit may have cloned one of them.

@@ -11,6 +11,7 @@ mod dependencies;
 mod derived;
 mod draft;
 pub mod dropped;
+pub mod effects;
 pub mod ended;
 mod fault;
 pub mod feed;
@@ -74,6 +75,7 @@ pub struct State {
     pub records: Records,
     ledger: Ledger,
     small_commits: small_commits::SmallCommits,
+    last_begun: effects::LastBegun,
     pub limits: &'static Limits,
 }
 
@@ -164,6 +166,21 @@ pub enum Command {
     KeepReadable(readable::Readable),
     /// Only bookmarks and derived tables keep versions before this one, and no drain waits for those.
     EndDrains(Version),
+    /// For when no commit follows that could carry it.
+    TookEffect(effects::Effects),
+}
+
+impl Command {
+    pub fn effects(&self) -> Option<&effects::Effects> {
+        match self {
+            Self::TookEffect(effects) => Some(effects),
+            Self::Commit { changes, .. } => match &changes.last_part[..] {
+                [.., crate::Change::TookEffect(effects), _] => Some(effects),
+                _ => None,
+            },
+            _ => None,
+        }
+    }
 }
 
 /// All of one commit's changes.
@@ -192,7 +209,7 @@ impl State {
         let (ledger, version, gc_watermark) = rows.read(&Space::Ledger.key([]))?.unwrap_or_default();
         let entries = rows.scan(Space::Record.key([]), &Space::Record.key([]))?.map(|row| Ok(row?.1));
         let records = Records::new(entries.collect::<io::Result<_>>()?, version, gc_watermark);
-        Ok(Self { records, ledger, small_commits: Default::default(), limits })
+        Ok(Self { records, ledger, small_commits: Default::default(), last_begun: Default::default(), limits })
     }
 
     pub fn intents(&self) -> &Intents {
@@ -209,6 +226,9 @@ impl State {
 
     /// After an `Err` neither the state nor the rows may be used again.
     pub fn apply(&mut self, rows: &mut Rows, command: Command) -> io::Result<Outcome> {
+        self.last_begun.0 = None;
+        // They count even if the commit that carries them fails.
+        command.effects().map_or(Ok(()), |effects| effects.record(rows))?;
         let outcome = Fault::sort(self.run(rows, command))?;
         rows.write(&Space::Ledger.key([]), &(&self.ledger, self.records.version, self.records.gc_watermark))?;
         Ok(outcome)
@@ -253,6 +273,7 @@ impl State {
             Command::Move(steps) => self.take_steps(rows, steps)?,
             Command::KeepReadable(versions) => readable::narrow(rows, &versions)?,
             Command::EndDrains(oldest) => self.end_drains(rows, oldest)?,
+            Command::TookEffect(_) => {}
             Command::Collect(gc_watermark) => self.collect(rows, gc_watermark)?,
         }
         Ok(self.records.version.0)
