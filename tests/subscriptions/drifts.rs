@@ -156,8 +156,59 @@ async fn a_publication_without_truncates_lets_partitions_go() {
 #[tokio::test]
 #[ignore = "needs PostgreSQL 15"]
 async fn a_truncate_that_names_every_partition_is_noticed() {
-    let held = stops_or_agrees(&following().await, &["TRUNCATE t1, t2"]).await;
-    known_bug::shows("a subscription notices a TRUNCATE that names all partitions of a published root", held);
+    let pair = following().await;
+    assert!(stops_or_agrees(&pair, &["TRUNCATE t1, t2"]).await);
+    pair.skip(&pair.stops_with("was truncated").await).await;
+    pair.agree_on("SELECT * FROM marks").await;
+    // Those of the root are sent, and make no difference for a later one that is not.
+    for id in 1..4 {
+        pair.theirs
+            .run(&format!("TRUNCATE t; INSERT INTO t VALUES ({id}); COMMIT; TRUNCATE t; INSERT INTO t VALUES ({id})"))
+            .await;
+        pair.theirs.run("INSERT INTO marks VALUES (1)").await;
+        pair.agree_on("SELECT * FROM marks").await;
+    }
+    pair.theirs.run("TRUNCATE t1, t2; INSERT INTO t VALUES (9); ANALYZE t").await;
+    pair.stops_with("was truncated").await;
+    assert_eq!(pair.ours.rows("SELECT id FROM t").await, ["3"]);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn the_writes_to_an_unlogged_partition_are_not_missed_in_silence() {
+    for changes in [
+        &["ALTER TABLE t1 SET UNLOGGED", "INSERT INTO t VALUES (0)", "ALTER TABLE t1 SET LOGGED"][..],
+        &["ALTER TABLE t1 SET UNLOGGED; ALTER TABLE t2 SET UNLOGGED", "INSERT INTO t VALUES (0)"],
+        &["CREATE UNLOGGED TABLE t3 PARTITION OF t DEFAULT", "INSERT INTO t VALUES (20)"],
+    ] {
+        let pair = following().await;
+        assert!(stops_or_agrees(&pair, changes).await);
+        pair.skip(&pair.stops_with("unlogged").await).await;
+        pair.agree_on("SELECT * FROM marks").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn new_files_for_the_only_partition_are_no_truncate() {
+    let pair = following().await;
+    pair.theirs.run("DROP TABLE t2").await;
+    pair.skip(&pair.stops_with("was detached or dropped").await).await;
+    for change in ["VACUUM FULL t", "CLUSTER t1 USING t1_pkey", "TRUNCATE t"] {
+        pair.theirs.run(change).await;
+        pair.theirs.run("INSERT INTO marks VALUES (1)").await;
+        pair.agree_on("SELECT * FROM marks").await;
+    }
+    pair.agree_on(ALL).await;
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_partition_that_comes_and_goes_while_it_streams_is_noticed() {
+    let pair = following().await;
+    pair.theirs.run("CREATE TABLE t3 PARTITION OF t DEFAULT; INSERT INTO t VALUES (20); DROP TABLE t3").await;
+    pair.stops_with("was detached or dropped").await;
+    pair.agree_on(ALL).await;
 }
 
 #[tokio::test]

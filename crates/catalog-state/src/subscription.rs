@@ -6,7 +6,7 @@ use std::{fmt, str::FromStr, sync::Arc};
 
 use model::{ClusterVersion, Error, Result, SqlState};
 use serde::{Deserialize, Serialize};
-pub use table::{Baseline, SeenColumn, SeenPart, SourceColumn, SubscribedTable};
+pub use table::{Baseline, SeenColumn, SeenPart, SourceColumn, SubscribedTable, Truncation};
 
 use crate::change::conflict;
 

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{
     Snapshot,
-    subscription::{Baseline, Lsn, SeenColumn, SeenPart, SubscribedTable},
+    subscription::{Baseline, Lsn, SeenColumn, SeenPart, SubscribedTable, Truncation},
 };
 use model::{Error, Result, SqlState, TableId};
 
@@ -67,7 +67,15 @@ async fn of_partitions(
     let is_any_spared = with_files().any(|(old, now)| old.file == now.seen.file);
     let earliest =
         with_files().map(|(_, now)| now.class_xid).reduce(|one, other| if is_before(one, other) { one } else { other });
-    for &(old, &Part { seen: SeenPart { oid, xid, file, toast }, was_empty, class_xid, rows_sign }) in parts {
+    for &(old, &Part { seen: SeenPart { oid, xid, file, toast }, was_empty, class_xid, rows_sign, is_unlogged }) in
+        parts
+    {
+        // Nothing is sent of an unlogged table. SET LOGGED is the usual rewrite of one partition without the others.
+        let was_rewritten_alone = |old: &SeenPart| is_any_spared && old.toast != toast && old.toast.min(toast) != 0;
+        if old.map_or(is_unlogged, |old| old.file != file && (is_unlogged || was_rewritten_alone(old))) {
+            lasting("is or has been unlogged", Some(class_xid));
+            continue;
+        }
         let Some(old) = old else {
             if !was_empty && source.may_have_had_rows(oid, xid).await? {
                 lasting("was attached with its rows", Some(xid));
@@ -86,6 +94,44 @@ async fn of_partitions(
         lasting("was detached or dropped", None);
     }
     Ok(drifts)
+}
+
+/// The transaction that may have truncated all partitions at once since the baseline. A rewrite also gives them new files,
+/// but it touches a column.
+fn truncator_of_all(old: &Baseline, now: &Seen) -> Option<u32> {
+    let is_partitioned = old.parts.iter().any(|it| it.file == 0);
+    let is_same = |new: &SeenColumn| old.columns.iter().any(|it| (it.number, it.xid) == (new.number, new.xid));
+    let old_parts = BTreeMap::from_iter(old.parts.iter().filter(|it| it.file != 0).map(|it| ((it.oid, it.xid), it)));
+    let mut xids = BTreeSet::new();
+    for (part, old) in now.parts.iter().filter_map(|it| Some((it, old_parts.get(&(it.seen.oid, it.seen.xid))?))) {
+        (old.file != part.seen.file && old.toast == part.seen.toast && part.rows_sign != 0).then_some(())?;
+        xids.insert(part.class_xid);
+    }
+    let earliest = xids.into_iter().reduce(|one, other| if is_before(one, other) { one } else { other })?;
+    (is_partitioned && now.columns.iter().all(|(it, _)| is_same(it))).then_some(earliest)
+}
+
+/// For the baseline that follows from `look`.
+pub async fn truncation(known: &SubscribedTable, look: &Look, source: &mut Connection) -> Result<Option<Truncation>> {
+    let Some((old, now)) = known.baseline.as_ref().zip(look.tables.get(&known.oid)) else { return Ok(None) };
+    Ok(match (old.truncation, truncator_of_all(old, now).filter(|_| !look.leaves_out_truncates)) {
+        (Some(Truncation::Sent(xid)), _) => old.truncation.filter(|_| !look.has_seen(xid)),
+        // A TRUNCATE is flushed before it becomes visible, whatever `synchronous_commit` says.
+        (None, Some(xid)) => Some(Truncation::Awaited(xid, source.end_of_log().await?)),
+        (unchanged, _) => unchanged,
+    })
+}
+
+/// For an awaited TRUNCATE that has not come. Rows from before it show that the files were only copied, as by VACUUM FULL.
+pub async fn of_unsent_truncation(
+    (known, xid): (&SubscribedTable, u32),
+    publications: &[String],
+    source: &mut Connection,
+) -> Result<Option<Drift>> {
+    let is_missed =
+        source.sends_truncates_of(known.oid, publications).await? && !source.has_rows_before(known.oid, xid).await?;
+    let message = format!("a partition of the source's table \"{}\" was truncated", known.name);
+    Ok(is_missed.then(|| Drift::lasting(known.oid, message, Some(xid))))
 }
 
 async fn of_columns(
@@ -180,7 +226,13 @@ pub fn baseline(known: &SubscribedTable, now: Option<&Seen>, local: Option<Table
     now.columns.iter().for_each(|(it, _)| _ = gone.remove(&it.column.name));
     let remembered = known.baseline.iter().flat_map(|it| &it.columns).filter(|it| gone.contains(&it.column.name));
     let columns = remembered.chain(now.columns.iter().map(|(it, _)| it)).cloned().collect();
-    Box::new(Baseline { local, columns, parts: now.parts.iter().map(|it| it.seen).collect(), since, divergence: None })
+    Box::new(Baseline {
+        local,
+        columns,
+        parts: now.parts.iter().map(|it| it.seen).collect(),
+        since,
+        ..Baseline::default()
+    })
 }
 
 /// For a table whose rows are right as of `look`, in ours of its name.

@@ -36,6 +36,17 @@ pub struct Baseline {
     pub since: Lsn,
     /// Why our rows can no longer be trusted to be the source's.
     pub divergence: Option<String>,
+    pub truncation: Option<Truncation>,
+}
+
+/// The catalog shows a TRUNCATE of a partitioned table just as one that names all of its partitions. Only the first is sent,
+/// so each must be matched with the stream. This is one that only the catalog or only the stream has shown so far.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Truncation {
+    /// The stream has brought it in this transaction.
+    Sent(u32),
+    /// This transaction has given all partitions new files. If it is sent, then before that place in the log.
+    Awaited(u32, Lsn),
 }
 
 /// A row of `pg_attribute`.

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use catalog::subscription::{Lsn, Witness};
+use catalog::subscription::{Lsn, Truncation, Witness};
 use model::Result;
 use tokio::time::{Instant, sleep};
 
@@ -13,7 +13,7 @@ use super::{
     tables::{Described, Taken, out_of_order},
     watch::{Stop, Watch},
 };
-use crate::source::{Event, Stream, another_history, pgoutput::Message};
+use crate::source::{Event, Stream, another_history, is_before, pgoutput::Message};
 
 /// A commit costs much the same for one change as for thousands. So commits begin at most this often, which is also about the
 /// lag of a busy subscription.
@@ -62,6 +62,8 @@ struct Reading {
     has_backlog: bool,
     /// The xids of the round's transactions that the last look has not seen.
     unseen: Vec<u32>,
+    /// The partitions that those have written to, each after its root, and with the place and the xid of the transaction.
+    unseen_partitions: Vec<((u32, u32), Lsn, u32)>,
     /// The round has been written early, or the source is waiting for our word.
     is_urgent: bool,
     /// All transactions before the `stop` have been read.
@@ -92,12 +94,16 @@ impl Applier {
             reached: (self.position, None),
             has_backlog: false,
             unseen: Vec::new(),
+            unseen_partitions: Vec::new(),
             is_at_stop: false,
             committed: Instant::now().checked_sub(COMMIT_EVERY).unwrap_or_else(Instant::now),
             first_change: None,
         };
         self.end_replay(reading, from).await?;
         while end.is_none_or(|end| self.position < end) {
+            if reading.within.is_none() && reading.stop.is_none() && !reading.watch.awaited.is_empty() {
+                beside(&mut reading.stream, self.check_awaited(&mut reading.watch, reading.reached.0)).await?;
+            }
             let is_due = match reading.stream.take()? {
                 Some(event) => {
                     self.take(reading, event).await?;
@@ -126,7 +132,7 @@ impl Applier {
             if !is_well {
                 return Ok(());
             }
-            if is_due {
+            if is_due && !reading.may_have_missed_truncate() {
                 self.end_round(reading).await?;
                 self.report_streaming();
             }
@@ -161,6 +167,10 @@ impl Applier {
             self.catch_up_to = self.joins_at.unwrap_or(self.catch_up_to);
             return Ok(false);
         }
+        let Reading { unseen_partitions, watch: Watch { look, .. }, .. } = reading;
+        for (partition, commit, _) in unseen_partitions.extract_if(.., |(.., xid)| look.has_seen(*xid)) {
+            self.check_partition(partition, commit, look)?;
+        }
         if old_keys != keys(&reading.watch) {
             reading.described.forget_identities();
             // The round may have been folded by the wrong identity.
@@ -181,9 +191,9 @@ impl Applier {
     }
 
     /// Before a stop the position moves only with transactions, so that it stays the same for a SKIP.
-    fn may_commit(&self, Reading { within, reached, joining, stop, first_change, .. }: &Reading) -> bool {
+    fn may_commit(&self, reading @ Reading { within, reached, joining, stop, first_change, .. }: &Reading) -> bool {
         let is_worth_it = joining.as_ref().map_or(stop.is_none() || first_change.is_some(), |(at, _)| reached.0 >= *at);
-        within.is_none() && reached.0 > self.position && is_worth_it
+        within.is_none() && reached.0 > self.position && is_worth_it && !reading.may_have_missed_truncate()
     }
 
     /// Whether it commits although more has arrived.
@@ -279,8 +289,11 @@ impl Applier {
             (Message::Row(oid, change), Some(commit)) => {
                 let partition = reading.described.note_change(Some(oid));
                 if let Some(taken) = self.taken_table(reading, oid, commit)? {
-                    if let Some(partition) = partition.filter(|_| reading.watch.look.has_seen(reading.xid)) {
-                        self.check_partition((oid, partition), commit, &reading.watch.look)?;
+                    match partition.map(|partition| (oid, partition)) {
+                        Some(partition) if reading.watch.look.has_seen(reading.xid) => {
+                            self.check_partition(partition, commit, &reading.watch.look)?
+                        }
+                        unseen => reading.unseen_partitions.extend(unseen.map(|it| (it, commit, reading.xid))),
                     }
                     let (relation, identity) = (&taken.relation, taken.identities.of(&taken.relation, &change)?);
                     if !reading.round.can_take(relation, identity, &change) {
@@ -291,7 +304,13 @@ impl Applier {
             }
             (Message::Truncate(oids), Some(commit)) => {
                 reading.described.note_change(None);
+                // The baselines stand still before a stop.
+                let is_in_baselines = reading.stop.is_none() && reading.watch.look.has_seen(reading.xid);
+                let sent = (!is_in_baselines).then_some(Truncation::Sent(reading.xid));
                 for oid in oids {
+                    if commit >= self.position {
+                        self.settle_truncation(&mut reading.watch, oid, sent);
+                    }
                     self.taken_table(reading, oid, commit)?.inspect(|taken| reading.round.truncate(&taken.relation));
                 }
             }
@@ -323,6 +342,12 @@ impl Applier {
 }
 
 impl Reading {
+    /// Whether the round reaches past a TRUNCATE that has not come so far. It is held back until that is cleared up.
+    fn may_have_missed_truncate(&self) -> bool {
+        let is_passed = |&(xid, _): &(u32, Lsn)| !is_before(self.xid, xid);
+        self.stop.is_none() && self.first_change.is_some() && self.watch.awaited.values().any(is_passed)
+    }
+
     /// When it commits unless more arrives.
     fn commit_time(&self) -> Instant {
         match self.first_change {

@@ -70,7 +70,7 @@ impl Described {
 
 impl Applier {
     /// The next attempt halts before this transaction.
-    fn suspect(&mut self, drift: Drift, commit: Lsn) -> Error {
+    pub(super) fn suspect(&mut self, drift: Drift, commit: Lsn) -> Error {
         self.suspected.insert(Stop { drift, end: commit }).drift.error.clone()
     }
 

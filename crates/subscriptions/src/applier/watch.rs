@@ -1,12 +1,12 @@
 //! Watches the source's catalog beside its stream. Nothing commits that the source has written after the last look.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     hash::{DefaultHasher, Hash, Hasher},
     time::Duration,
 };
 
-use catalog::subscription::Lsn;
+use catalog::subscription::{Lsn, Subscription, Truncation};
 use model::{ClusterVersion, Error, Result, interrupt};
 use tokio::time::Instant;
 
@@ -33,6 +33,8 @@ pub struct Watch {
     pub next_look: Instant,
     /// Where the source's log ended at some times.
     ends: VecDeque<(Lsn, i64)>,
+    /// Each `Truncation::Awaited` of the baselines, by its table.
+    pub awaited: BTreeMap<u32, (u32, Lsn)>,
 }
 
 /// The transactions before a drift are applied. It is known which those are from their xids, or from where the log ended.
@@ -67,7 +69,13 @@ impl Stop {
 
 impl Watch {
     pub fn new(source: Connection) -> Self {
-        Self { source, look: Look::default(), next_look: Instant::now(), ends: VecDeque::new() }
+        Self {
+            source,
+            look: Look::default(),
+            next_look: Instant::now(),
+            ends: VecDeque::new(),
+            awaited: BTreeMap::new(),
+        }
     }
 
     /// A time at which the source had committed nothing beyond `reached`, if a later one is known than before.
@@ -113,16 +121,50 @@ impl Applier {
             }
             let local = if local.is_some() { local } else { relations::local_id(&ours, &table.name)? };
             let since = table.baseline.as_ref().filter(|_| !has_drifted).map_or(watch.look.end, |it| it.since);
-            let baseline = Some(drift::baseline(table, now, local, since));
+            let mut baseline = drift::baseline(table, now, local, since);
+            if !has_drifted {
+                baseline.truncation = in_time(drift::truncation(table, &watch.look, &mut watch.source)).await?;
+            }
+            let baseline = Some(baseline);
             self.has_changed_tables |= has_drifted || table.baseline != baseline && self.keeps_baselines;
             table.baseline = baseline;
         }
+        let awaited = self.subscription.tables.iter().filter_map(|table| match table.baseline.as_ref()?.truncation? {
+            Truncation::Awaited(xid, end) => Some((table.oid, (xid, end))),
+            Truncation::Sent(_) => None,
+        });
+        watch.awaited = awaited.collect();
         if let Some(drift) = drifts.into_iter().next() {
             return Ok(Some(Stop { end: if drift.xid.is_some() { watch.look.end } else { self.position }, drift }));
         }
         watch.ends.truncate(MOST_ENDS - 1);
         watch.ends.push_back((watch.look.end, watch.look.micros));
         Ok(None)
+    }
+
+    /// For a TRUNCATE that the stream has brought, or that is no longer awaited.
+    pub(super) fn settle_truncation(&mut self, watch: &mut Watch, oid: u32, new: Option<Truncation>) {
+        watch.awaited.remove(&oid);
+        let baseline = self.subscription.tables.iter_mut().find(|it| it.oid == oid).and_then(|it| it.baseline.as_mut());
+        if let Some(baseline) = baseline.filter(|it| it.truncation != new && it.parts.iter().any(|it| it.file == 0)) {
+            baseline.truncation = new;
+            self.has_changed_tables |= self.keeps_baselines;
+        }
+    }
+
+    /// Fails if the stream has `reached` a place before which it should have brought a TRUNCATE.
+    pub(super) async fn check_awaited(&mut self, watch: &mut Watch, reached: Lsn) -> Result<()> {
+        while let Some((&oid, &(xid, end))) = watch.awaited.iter().find(|(_, (_, end))| *end <= reached) {
+            let Subscription { tables, publications, .. } = &self.subscription;
+            if let Some(known) = tables.iter().find(|it| it.oid == oid)
+                && let Some(drift) =
+                    in_time(drift::of_unsent_truncation((known, xid), publications, &mut watch.source)).await?
+            {
+                return Err(self.suspect(drift, end));
+            }
+            self.settle_truncation(watch, oid, None);
+        }
+        Ok(())
     }
 
     /// What SKIP takes in order to accept them. It differs for any other set of them, so that none is accepted unseen. No record of

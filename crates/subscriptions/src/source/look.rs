@@ -13,6 +13,9 @@ use super::{
 /// A table's first rows stand for all, since a rewrite or an ATTACH brings all of them at once.
 const SAMPLED_ROWS: usize = 10_000;
 
+const END_OF_LOG: &str =
+    "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END";
+
 #[derive(Default)]
 pub struct Look {
     /// The end of the source's log, and its time, just before its catalog was read.
@@ -46,6 +49,7 @@ pub struct Part {
     pub class_xid: u32,
     /// The sign of its `reltuples`, which TRUNCATE makes negative until the next ANALYZE.
     pub rows_sign: i8,
+    pub is_unlogged: bool,
 }
 
 /// Where a column's value comes from if an insert gives none.
@@ -66,8 +70,7 @@ impl Connection {
     ) -> Result<Look> {
         let publications = literals(publications);
         let query = format!(
-            "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_flush_lsn() END, \
-             (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot(), \
+            "SELECT {END_OF_LOG}, (extract(epoch FROM statement_timestamp()) * 1000000)::int8, pg_current_snapshot(), \
              (bool_and(pubupdate) IS FALSE)::text, (bool_or(pubtruncate) IS FALSE)::text \
              FROM pg_publication WHERE pubname IN ({publications})"
         );
@@ -107,7 +110,7 @@ impl Connection {
                 WHERE prrelid = attrelid AND pubname IN ({publications}) AND attnum <> ALL (prattrs::int2[])) THEN 'u' \
                 WHEN atthasdef OR attidentity <> '' THEN 'd' ELSE 'n' END) \
                 FROM wanted JOIN pg_attribute a ON attrelid = wanted.oid WHERE attnum > 0 AND NOT attisdropped \
-             UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, c.xmin, sign(reltuples), \
+             UNION ALL SELECT 3, root, '', xid, concat_ws(' ', c.oid, relfilenode, reltoastrelid, c.xmin, sign(reltuples), relpersistence = 'u', \
                 EXISTS (SELECT FROM pg_attribute a, pg_attribute s \
                 WHERE a.attrelid = c.oid AND a.attnum > 0 AND s.attrelid = c.oid AND s.attnum = -1 \
                 AND a.xmin = s.xmin AND a.cmin = s.cmin AND a.attinhcount > 0 \
@@ -136,11 +139,12 @@ impl Connection {
                     let (number, has_missing) = (parsed(number)?, has_missing == "t");
                     seen.columns.push((SeenColumn { column, number, xid, has_missing }, filling));
                 }
-                ("3", &[oid, file, toast, class_xid, rows_sign, was_empty]) => seen.parts.push(Part {
+                ("3", &[oid, file, toast, class_xid, rows_sign, is_unlogged, was_empty]) => seen.parts.push(Part {
                     seen: SeenPart { oid: parsed(oid)?, xid, file: parsed(file)?, toast: parsed(toast)? },
                     was_empty: was_empty == "t",
                     class_xid: parsed(class_xid)?,
                     rows_sign: parsed(rows_sign)?,
+                    is_unlogged: is_unlogged == "t",
                 }),
                 ("4", numbers) => seen.keys.push(numbers.iter().map(|it| parsed(it)).collect::<Result<_>>()?),
                 _ => return Err(malformed()),
@@ -151,6 +155,25 @@ impl Connection {
             seen.parts.sort_by_key(|part| part.seen.oid);
         }
         Ok(look)
+    }
+
+    pub async fn end_of_log(&mut self) -> Result<Lsn> {
+        first(&self.query(&format!("SELECT {END_OF_LOG}")).await?, 0)
+    }
+
+    pub async fn sends_truncates_of(&mut self, oid: u32, publications: &[String]) -> Result<bool> {
+        let query = format!(
+            "SELECT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) t \
+             WHERE pubtruncate AND pubname IN ({}) AND t.relid = {oid})::text",
+            literals(publications)
+        );
+        first(&self.query(&query).await?, 0)
+    }
+
+    /// Whether one of the table's first rows is older than this transaction, or may be.
+    pub async fn has_rows_before(&mut self, oid: u32, xid: u32) -> Result<bool> {
+        let question = |sample: &str, _: &str| format!("EXISTS ({sample} WHERE age(xmin) > age('{xid}'::xid))");
+        self.ask_of_rows(oid, question, true).await
     }
 
     /// Whether the table has a row that this transaction has written.
