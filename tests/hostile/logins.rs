@@ -7,6 +7,7 @@ use std::{
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::future::join_all;
+use nix::sys::signal::Signal;
 use tokio::io::AsyncWriteExt;
 
 use crate::{
@@ -59,6 +60,24 @@ async fn a_user_who_logs_in_again_and_again_logs_out_nobody_else() {
         assert_eq!(console_login(&cluster, "hog", "hog").await.0, 200);
     }
     assert_eq!([me(&admin).await, me(&first).await], [200, 401]);
+}
+
+#[tokio::test]
+async fn a_token_shows_nothing_on_a_node_that_has_yet_to_hear_of_nologin() {
+    let cluster = Cluster::start(3).await;
+    let admin = cluster.connect(2).await;
+    admin.run("CREATE USER ann PASSWORD 'pw' RIGHTS admin").await;
+    let token = console_login(&cluster, "ann", "pw").await.1.replace('"', "");
+    let (http, headers) = (cluster.node(1).http, format!("authorization: Bearer {token}\r\n"));
+    assert_eq!(ask(&http, "GET /api/views/tables", &headers).await.0, 200);
+    cluster.signal(1, Signal::SIGSTOP);
+    admin.run("ALTER USER ann NOLOGIN").await;
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        cluster.signal(1, Signal::SIGCONT);
+    };
+    let ((status, answer), ()) = tokio::join!(ask(&http, "GET /api/views/tables", &headers), resume);
+    assert_ne!(status, 200, "{answer}");
 }
 
 #[tokio::test]

@@ -349,6 +349,21 @@ async fn a_restore_fails_if_a_role_that_it_names_is_dropped_first() {
 }
 
 #[tokio::test]
+async fn a_sync_that_is_held_back_is_checked_like_a_commit() {
+    let cluster = Cluster::start(1).await;
+    let (admin, _) = with_roles(&cluster).await;
+    admin.run("CREATE TABLE t AS SELECT 1 AS k; GRANT ALL ON t TO ann; ALTER TABLE t ENABLE ROW LEVEL SECURITY").await;
+    admin.run("CREATE POLICY every ON t USING (true)").await;
+    let mut ann = crate::raw_client::RawClient::connect_with(&cluster, "role\0ann\0").await;
+    ann.send_together(&[b"P\0DELETE FROM t\0\0\0", b"B\0\0\0\0\0\0\0\0", b"E\0\0\0\0\0"]).await;
+    let done = "SELECT state FROM shardline.history WHERE query = 'DELETE FROM t'";
+    crate::harness::eventually("it has run", async || admin.rows(done).await == ["done"]).await;
+    admin.run("DROP POLICY every ON t").await;
+    assert!(ann.ask(&[b"S"]).await.ends_with("E:40001 Z:I"));
+    assert_eq!(admin.row("SELECT count(*) FROM t").await, "1");
+}
+
+#[tokio::test]
 async fn a_revoke_holds_for_a_commit_by_sync() {
     let cluster = Cluster::start(1).await;
     let (admin, _) = with_roles(&cluster).await;

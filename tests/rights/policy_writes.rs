@@ -3,7 +3,10 @@
 use fuzzer::PrivatePostgres;
 
 use super::random::sorted;
-use crate::harness::{Client, Cluster, patiently};
+use crate::{
+    harness::{Client, Cluster, patiently},
+    users::log_in,
+};
 
 const SETUP: &str = "CREATE ROLE ann; CREATE TABLE t (k integer PRIMARY KEY, n integer CHECK (n < 50), note text);
     INSERT INTO t SELECT k, nullif(k % 4, 0), k FROM generate_series(1, 24) k;
@@ -64,6 +67,37 @@ async fn they_agree_with_postgres() {
             };
             let (expected, found) = tokio::join!(effect(&postgres), effect(&ours));
             assert_eq!(found, expected, "{write}, after {create}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_open_write_does_not_commit_once_its_policies_are_stricter() {
+    let cluster = Cluster::start(2).await;
+    let admin = cluster.connect(1).await;
+    admin.run("CREATE USER ann PASSWORD 'pw' RIGHTS write; CREATE USER bob PASSWORD 'pw' RIGHTS read").await;
+    for user in ["ann", "bob"] {
+        let client = log_in(&cluster, 2, user, "pw").await.unwrap();
+        for (before, meanwhile, commits) in [
+            ("", "DROP POLICY low ON t", false),
+            ("", "DROP POLICY low ON t; CREATE POLICY low ON t USING (k < 0)", false),
+            ("", "CREATE POLICY none ON t AS RESTRICTIVE FOR INSERT WITH CHECK (false)", false),
+            ("ALTER ROLE @ BYPASSRLS", "ALTER ROLE @ NOBYPASSRLS", false),
+            ("", "CREATE POLICY high ON t USING (k > 9)", true),
+            ("", "CREATE POLICY none ON t AS RESTRICTIVE FOR DELETE USING (false)", true),
+            ("", "ALTER TABLE t DISABLE ROW LEVEL SECURITY; DROP POLICY low ON t", true),
+        ] {
+            let setup = "DROP TABLE IF EXISTS t; CREATE TABLE t (k int); GRANT ALL ON t TO PUBLIC;
+                ALTER TABLE t ENABLE ROW LEVEL SECURITY; ALTER TABLE t FORCE ROW LEVEL SECURITY;
+                CREATE POLICY low ON t USING (k < 5)";
+            admin.run(&format!("{setup}; {}", before.replace('@', user))).await;
+            client.run("BEGIN; INSERT INTO t VALUES (1)").await;
+            admin.run(&meanwhile.replace('@', user)).await;
+            match commits {
+                true => client.run("COMMIT").await,
+                false => assert_eq!(client.state("COMMIT").await, "40001", "{user}: {meanwhile}"),
+            }
+            assert_eq!(admin.row("SELECT count(*) FROM t").await, u8::from(commits).to_string());
         }
     }
 }

@@ -11,6 +11,7 @@ mod handover;
 pub mod locations;
 mod login;
 mod password;
+mod policed;
 mod relied;
 mod throttle;
 pub mod users;

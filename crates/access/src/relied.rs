@@ -13,7 +13,10 @@ use sql::{
     rights::{Extent, Identity, Need, Secured, Terms},
 };
 
-use crate::check::{check_one, newer};
+use crate::{
+    check::{check_one, newer},
+    policed::Policed,
+};
 
 /// Each need is kept once for each session user and role, with the roles as they were when it was first met.
 #[derive(Default)]
@@ -21,6 +24,7 @@ pub struct Relied {
     needs: BTreeMap<Key, (Need, Arc<Roles>, Mark)>,
     /// Those who have changed grants or owners. That may have rested on any of their memberships.
     grantors: BTreeMap<[RoleId; 2], (Arc<Roles>, Mark)>,
+    policed: Policed,
 }
 
 /// How many entries there were.
@@ -29,9 +33,10 @@ type Mark = usize;
 type Key = ([RoleId; 2], Secured, Option<Privileges>, Extent);
 
 impl Relied {
-    /// For a statement that writes, and whose needs are met. `roles` are those of the newest catalog.
-    pub fn add(&mut self, bound: &Bound, Identity { actor, session, .. }: &Identity, roles: &Arc<Roles>) {
-        let mark = self.mark();
+    /// For a statement that writes, and whose needs are met.
+    pub fn add(&mut self, bound: &Bound, Identity { actor, session, .. }: &Identity, latest: &Snapshot) {
+        let (mark, roles) = (self.mark(), latest.roles());
+        self.policed.add(&bound.needs, actor, latest, mark);
         // Such a user needs no privilege, and the commit checks that they still have those rights.
         if actor.role.right >= Right::Write && actor.role.id == session.id {
             return;
@@ -48,17 +53,23 @@ impl Relied {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.mark() == 0
+        self.needs.is_empty() && self.grantors.is_empty() && !self.policed.has_row_security()
     }
 
     /// For a savepoint.
     pub fn mark(&self) -> usize {
-        self.needs.len() + self.grantors.len()
+        self.needs.len() + self.grantors.len() + self.policed.count()
     }
 
     pub fn go_back(&mut self, mark: usize) {
         self.needs.retain(|_, it| it.2 < mark);
         self.grantors.retain(|_, it| it.1 < mark);
+        self.policed.go_back(mark);
+    }
+
+    /// For a commit that is asked for apart. A statement that is all of its transaction can count as earlier than the change.
+    pub fn check_policies(&self, latest: &Snapshot) -> Result<()> {
+        self.policed.check(latest)
     }
 
     /// Fails if others have taken one away. The transaction's own changes of rights do not count, since they came in its order.

@@ -359,6 +359,11 @@ impl Session {
     /// As `note_acknowledged`, if the client has yet to ask for the commit.
     pub fn note_flushed(&mut self) {
         self.note_acknowledged();
+        self.note_pause();
+    }
+
+    /// The client's next request has not come with the last one. If it asks for the commit, rights may have changed in between.
+    pub fn note_pause(&mut self) {
         self.transaction.commits_later |= self.transaction.work.is_writing();
     }
 

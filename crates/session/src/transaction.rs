@@ -105,6 +105,9 @@ impl UserTransaction {
             if let Some(pinned) = self.work.pinned() {
                 model::interrupt::caught(|| self.relied.check(pinned, &engine.catalog().latest()))??;
             }
+            if self.commits_later {
+                model::interrupt::caught(|| self.relied.check_policies(&engine.catalog().latest()))??;
+            }
         }
         let tell = self.teller();
         if let Some(append) = self.append {

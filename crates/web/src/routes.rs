@@ -165,6 +165,8 @@ async fn run(console: &Console, headers: &HeaderMap, statement: Option<views::Re
     let session = console.tokens.session(engine, headers)?.hidden();
     let json = reader.clone().read(session, statement, &console.session_threads).await;
     let json = json.map_err(|error| engine.with_node_names(&error))?;
+    // Only the statement's snapshot has made sure that this node has heard of a new password or of NOLOGIN.
+    console.tokens.session(engine, headers)?;
     Ok(([(header::CONTENT_TYPE, "application/json")], json).into_response())
 }
 

@@ -102,7 +102,7 @@ impl Connection {
         let (mut arrived, mut last_took) = (Instant::now(), Duration::ZERO);
         loop {
             session::between_statements();
-            let silent_before = self.admission.interrupts.silent_for();
+            let (silent_before, had_input) = (self.admission.interrupts.silent_for(), self.wire.has_input());
             let stop = &self.admission.frontend.stop;
             let stopped = if std::mem::take(&mut self.idle) { &stop.begun } else { &stop.grace_over };
             // A driver would take an error before its Sync was answered for that of the COMMIT.
@@ -115,7 +115,11 @@ impl Connection {
                 next = interrupts.next(self.wire.receive()) => next,
                 () = async { sleep(patience.unwrap_or_default()).await }, if patience.is_some() => return Err(idle_for_too_long()),
             };
-            arrived += self.admission.interrupts.silent_for() - silent_before;
+            let silence = self.admission.interrupts.silent_for() - silent_before;
+            arrived += silence;
+            if !(had_input && silence.is_zero()) {
+                self.session.note_pause();
+            }
             self.session.set_canceller(canceller);
             self.session.set_arrival(Some(arrived));
             // Not before the read, or the time until the session's next turn would count against an idle client.
