@@ -16,7 +16,7 @@ This one lists what is left, so that the next work can start from it. [The known
 | the fixes to recovery and commits, and the second fixes to `UNDROP` | 3 | 2 |
 
 So half of what a test of a fix finds is new. **The fixes of those finds have mostly had no independent test:** bugs 3517, 3686, 3687 and 3800 to 3805,
-the last four fixes to rights, and shared flushes. Nor have bugs 3751 to 3762, and the fixes of what CI found: 3688 to 3690 and 3850 to 3852. The recorded check with an independent checker has not been repeated since the fixes.
+the last four fixes to rights, and shared flushes. Nor have bugs 3751 to 3762, and the fixes of what CI found: 3688 to 3690 and 3850 to 3852, nor bugs 4292 to 4301. The recorded check with an independent checker has not been repeated since the fixes.
 Two guesses were wrong. A first run of CI failed fifty tests of memory, and not through any fix: the program lay on a file system in memory, and so counted as the node's own.
 And the simulation's seeds take new paths whenever a message is added, so old faults surfaced as failures of unrelated changes.
 
@@ -24,10 +24,10 @@ A run of CI beside other work also broke time limits of the check, and two tests
 
 ## Open, worst first
 
-- **Wrong:** `AS OF` shows a commit that waited for the voters' disks ([a design](3400-the-catalogs-time.md), not tried). Three changes that a subscription misses.
-  A function named like a cast. A schema of the search path that appears beside a `SERIALIZABLE` transaction.
+- **Wrong:** `AS OF` shows a commit that waited for the voters' disks, but only if the leader is lost before it has [recorded the wait](4290-when-a-commit-took-effect.md).
+  A subscription misses a `USING` beside a new type, [which the catalog does not show](4291-what-was-tried-and-left.md), and two narrower forms of what was mended.
 - **Lost in a recovery:** shards on voters alone with six nodes, no standby with five, both standbys down, and the last second's commits.
-- **Leaks:** keys from before 0.5 on the voters' disks (not tried), timing, the audit record of a drained node, and a `Sync` that is held back.
+- **Leaks:** keys from before 0.5 on the voters' disks, timing, and the audit record of a drained node. [None was tried](4291-what-was-tried-and-left.md).
   Writes and clones do not yet go through the one function that opens a table for reading.
 - **Needless errors:** partitions on full disks, false stops of subscriptions, a lone wide `COPY`, upserts of one key, kept work that is sent
   or not kept, an idle node's pace, and the rare statements of the known issues.
@@ -58,11 +58,9 @@ No benchmark has compared this release with 0.9. These should come first:
 
 ## Leads that nobody followed
 
-- **Answers:** a partition's writes during `SET UNLOGGED` went unnoticed by a subscription once. `lastval` with a serial column beside `nextval`.
-  `BEGIN`, a rewrite and a `TRUNCATE` removed rows that came later. `ATTACH` during an upgrade does not mark earlier states.
-  `recover` and backups while clones borrow rows that are not flushed.
-- **Rights:** an open write commits after `NOBYPASSRLS` or `DROP POLICY`. Narrowing a grant to the column in use fails the commit.
-  A login to the console may outlive a lockout. `CLOSE ALL` leaves portals. A padded `CREATE SCHEMA AUTHORIZATION` is cut in the audit record.
+- **Answers:** `ATTACH` during an upgrade does not mark earlier states.
+- **Rights:** narrowing a grant to the column in use fails the commit.
+  A console's token is good again after `NOLOGIN` and `LOGIN`. `CLOSE ALL` leaves portals. A padded `CREATE SCHEMA AUTHORIZATION` is cut in the audit record.
 - **Recovery:** changes of resource groups, subscriptions and schemas' comments do not wait for a standby. The values that a recovery skips can use up a sequence. `Appoint` has no expiry.
 - **Transport:** two fixes now deal with a connection whose peer never named itself: an extra frame, and a ping at a restart. One may do.
 - **Disks:** 47 MB of clones and history filled disks of 400 MB, which did not heal. A restore that fills the disks gives up history.

@@ -32,6 +32,16 @@ const ODDITIES: &[(&str, &str)] = &[
         ON m = CASE WHEN abs(n) > 0 THEN (SELECT sum(k / n) FROM generate_series(1, 1) k) END",
         "1",
     ),
+    ("CREATE FUNCTION int8(t text) RETURNS bigint RETURN 7; SELECT int8('1'::text)", "7"),
+    (r#"CREATE FUNCTION "substring"(a int, b int) RETURNS int RETURN a + b; SELECT substring(3, 4)"#, "7"),
+    ("SELECT int8('1') + int8('2'::varchar) + pg_catalog.int8('4'::text)", "7"),
+    ("CREATE FUNCTION float8(n int) RETURNS float8 RETURN 7; SELECT float8(1)", "1"),
+    (
+        "CREATE FUNCTION text(n int) RETURNS text RETURN 'own'; SELECT text(1) || text(2::int2) || text(true)",
+        "own2true",
+    ),
+    ("SELECT substring('abcd', 2, 2) || substring(substring('abcd' FROM 2), 3) || substring('abcd' FOR 1)", "bcda"),
+    ("CREATE VIEW sums AS SELECT substring(3, 4); SELECT substring FROM sums", "7"),
     // It is how asyncpg sends `date.max`.
     ("SELECT 'infinity'::date", "infinity"),
 ];
@@ -79,8 +89,6 @@ const OPEN: &[(&str, &str)] = &[
         "SELECT extract(year FROM t) FROM unnest(ARRAY[date 'infinity']) t",
         "Infinity",
     ),
-    ("CREATE FUNCTION int8(t text) RETURNS bigint RETURN 7; SELECT int8('1'::text)", "7"),
-    (r#"CREATE FUNCTION "substring"(a int, b int) RETURNS int RETURN a + b; SELECT substring(3, 4)"#, "7"),
     (
         "CREATE TABLE texts AS VALUES (1, '2'), (2, 'x'); CREATE TABLE wanted AS VALUES (1);
         CREATE FUNCTION part(n int) RETURNS bigint STABLE RETURN (SELECT sum(6 * column1 / n) FROM wanted);

@@ -139,6 +139,21 @@ async fn a_rewrite_does_not_let_its_transaction_discard_rows_that_it_has_not_see
 }
 
 #[tokio::test]
+async fn the_later_rows_that_a_rewrite_takes_in_are_not_removed_by_its_transaction() {
+    let cluster = Cluster::start(2).await;
+    let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);
+    other.run("CREATE TABLE t AS SELECT 0 AS id, 0 AS v").await;
+    for discard in ["TRUNCATE t", "DROP TABLE t", "TRUNCATE t; ALTER TABLE t SET DISTRIBUTED BY (v); DROP TABLE t"] {
+        client.run("BEGIN; SELECT 1").await;
+        other.run("INSERT INTO t VALUES (1, 1)").await;
+        assert!(!commits(&client, &format!("ALTER TABLE t ALTER v TYPE text; {discard}; COMMIT")).await, "{discard}");
+        client.run("ROLLBACK").await;
+    }
+    assert_eq!(other.row("SELECT count(*) FROM t").await, "4");
+    client.run("BEGIN; ALTER TABLE t ALTER v TYPE text; TRUNCATE t; COMMIT").await;
+}
+
+#[tokio::test]
 async fn a_rewrite_that_takes_later_rows_looks_them_up_in_the_other_table_as_it_is_by_then() {
     let cluster = Cluster::start(2).await;
     let (client, other) = (cluster.connect(1).await, cluster.connect(2).await);

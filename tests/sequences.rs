@@ -98,3 +98,27 @@ async fn setval_between_two_steps_reaches_open_transactions_on_other_nodes() {
         assert_eq!(ours.row("SELECT last_value, is_called FROM q").await, format!("{next}|t"));
     }
 }
+
+#[tokio::test]
+async fn lastval_is_of_the_call_that_postgresql_makes_last() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SEQUENCE s START 100; CREATE SEQUENCE r START 500; CREATE TABLE t (id serial, x bigint)").await;
+    for (sql, last) in [
+        ("INSERT INTO t (x) VALUES (nextval('s'))", "100"),
+        ("INSERT INTO t (x, id) VALUES (nextval('s'), DEFAULT)", "101"),
+        ("INSERT INTO t (x) VALUES (nextval('s')), (nextval('s'))", "4"),
+        ("UPDATE t SET x = nextval('s'), id = DEFAULT WHERE id = 1", "104"),
+        (
+            "SELECT CASE n WHEN 2 THEN nextval('s') END, CASE n WHEN 1 THEN nextval('r') END FROM generate_series(1, 2) n",
+            "105",
+        ),
+        ("SELECT setval('r', 600)", "105"),
+        ("SELECT setval('s', 200)", "200"),
+    ] {
+        client.run(sql).await;
+        assert_eq!(client.row("SELECT lastval()").await, last, "{sql}");
+    }
+    assert_eq!(client.row("SELECT currval('r')").await, "600");
+    assert_eq!(client.row("INSERT INTO t (x) VALUES (nextval('t_id_seq')) RETURNING *").await, "6|7");
+}

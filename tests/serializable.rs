@@ -198,5 +198,9 @@ async fn a_schema_of_the_search_path_that_appears_meanwhile_is_a_conflict() {
     reader.run(&format!("SET search_path = later, public; {SERIALIZABLE}; INSERT INTO seen SELECT k FROM t")).await;
     // Each transaction misses what the other writes.
     maker.run(&format!("{SERIALIZABLE}; TABLE seen; CREATE SCHEMA later; CREATE TABLE later.t (k int); COMMIT")).await;
-    crate::known_bug::shows("serializable transactions have an order", reader.simple_query("COMMIT").await.is_err());
+    assert_eq!(reader.state("COMMIT").await, "40001");
+
+    reader.run(&format!("SET search_path = absent, public; {SERIALIZABLE}; INSERT INTO seen SELECT k FROM t")).await;
+    maker.run("CREATE SCHEMA other; CREATE TABLE other.t (k int)").await;
+    reader.run("COMMIT").await;
 }

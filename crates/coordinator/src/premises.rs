@@ -1,6 +1,9 @@
 //! What a transaction's commit must find unchanged. Nothing takes a lock, so these checks do the work of PostgreSQL's.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use catalog::{Change, Premise, Snapshot};
 use model::{ClusterVersion, FullName, Table, TableId, dependencies::Mention, temporary::is_temporary};
@@ -23,7 +26,12 @@ pub fn of(
 ) -> Vec<Change> {
     let (mut premises, mut views) = (BTreeSet::new(), Vec::new());
     let is_old = |id| snapshot.table_by_id(id).is_some();
+    // For each table that a rewrite has made, the one that others write to.
+    let mut rewritten = BTreeMap::new();
     for change in changes {
+        if let Change::ReplaceTable { old, new, .. } = change {
+            rewritten.insert(new.id, *rewritten.get(old).unwrap_or(old));
+        }
         // A view that came meanwhile may use the column that is dropped or retyped.
         // The table may have been a partition, which this transaction has detached.
         if let Change::AlterTable(new) | Change::ReplaceTable { new, .. } = change
@@ -40,8 +48,9 @@ pub fn of(
             Change::ReplaceTable { old, read, .. } if is_old(*old) && *read == snapshot.version() => {
                 premises.insert(Premise::NotWritten(*old));
             }
-            Change::Truncate(id) | Change::DropTable(id) if !stands_alone && is_old(*id) => {
-                premises.insert(Premise::NotWritten(*id));
+            Change::Truncate(id) | Change::DropTable(id) if !stands_alone => {
+                let id = *rewritten.get(id).unwrap_or(id);
+                premises.extend(is_old(id).then_some(Premise::NotWritten(id)));
             }
             Change::AlterTable(new)
                 if !stands_alone && snapshot.table_by_id(new.id).is_some_and(|old| !new.takes_writes_for(&old)) =>

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, Int64Builder, RecordBatch},
+    array::{Array, ArrayRef, AsArray, Int64Array, Int64Builder, RecordBatch},
     datatypes::Int64Type,
 };
 use catalog::Change;
@@ -157,13 +157,16 @@ impl Drawer {
                 }
             }
         }
-        let mut columns = batch.columns().to_vec();
-        for (source, values) in sources.iter().zip(drawn.iter_mut().map(Int64Builder::finish)) {
-            let last = values.iter().flatten().next_back().filter(|_| source.draw.sets.is_none());
-            last.into_iter().for_each(|value| source.note(value));
-            columns.push(Arc::new(values) as ArrayRef);
-        }
-        let named = columns.into_iter().enumerate().map(|(at, array)| (format!("c{at}"), array, true));
+        let drawn = Vec::from_iter(drawn.iter_mut().map(Int64Builder::finish));
+        let last_draw = |(source, values): (_, &Int64Array)| {
+            (0..values.len()).rfind(|&row| values.is_valid(row)).map(|row| (row, source, values.value(row)))
+        };
+        let mut last_draws =
+            Vec::from_iter(sources.iter().zip(&drawn).filter(|it| it.0.draw.sets.is_none()).filter_map(last_draw));
+        last_draws.sort_by_key(|(row, ..)| *row);
+        last_draws.into_iter().for_each(|(_, source, value): (_, &Source, _)| source.note(value));
+        let columns = batch.columns().iter().cloned().chain(drawn.into_iter().map(|it| Arc::new(it) as ArrayRef));
+        let named = columns.enumerate().map(|(at, array)| (format!("c{at}"), array, true));
         Ok(RecordBatch::try_from_iter_with_nullable(named)?)
     }
 
@@ -188,7 +191,7 @@ impl Drawer {
             }
         }
         if is_called {
-            source.note(value);
+            source.draw.session.note_set((source.id(), counter), value);
         }
         Ok(())
     }

@@ -19,8 +19,9 @@ pub struct Serial {
     pub has_locked_unless_alone: bool,
     /// The tables that its statements name, also through views, whether or not their plans then read them.
     named: BTreeSet<TableId>,
-    /// These four are as in `sql::Premises`.
+    /// These five are as in `sql::Premises`.
     views: BTreeSet<FullName>,
+    absent_schemas: BTreeSet<String>,
     has_read_definitions: bool,
     rests_on_names: bool,
     has_read_unversioned: bool,
@@ -31,6 +32,7 @@ impl Serial {
     pub fn note(&mut self, premises: sql::Premises, is_writing: bool) -> Result<()> {
         self.named.extend(premises.tables);
         self.views.extend(premises.views.into_iter().filter(|name| !is_temporary(&name.schema)));
+        self.absent_schemas.extend(premises.absent_schemas.into_iter().filter(|name| !is_temporary(name)));
         self.has_read_definitions |= premises.reads_definitions;
         self.rests_on_names |= premises.rests_on_names;
         self.has_read_unversioned |= premises.reads_unversioned;
@@ -71,6 +73,8 @@ impl Serial {
             premises.push(Change::ExpectToDrop(table));
         }
         premises.extend(self.views.iter().map(|name| require(Premise::SameView(name.clone()))));
+        let absent_schemas = self.absent_schemas.iter().filter(|_| is_serializable);
+        premises.extend(absent_schemas.map(|name| require(Premise::SameSchema(name.clone()))));
         // An older cluster refuses this premise. Names do not count for FOR UPDATE, which any definition anywhere would fail.
         let is_checkable = snapshot.cluster_version() >= ClusterVersion::V10;
         if self.has_read_definitions && (is_serializable || is_checkable)

@@ -73,6 +73,13 @@ impl LastValues {
         all.push((sequence, value));
     }
 
+    /// `setval` does not change which sequence `lastval` means.
+    pub fn note_set(&self, sequence: DrawnFrom, value: i64) {
+        let last = self.0.lock().expect("nothing panics under it").last().copied();
+        self.note(sequence, value);
+        last.into_iter().filter(|(other, _)| other.0 != sequence.0).for_each(|(other, value)| self.note(other, value));
+    }
+
     pub fn last_sequence(&self) -> Option<DrawnFrom> {
         self.0.lock().expect("nothing panics under it").last().map(|&(sequence, _)| sequence)
     }

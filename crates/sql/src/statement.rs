@@ -477,6 +477,8 @@ pub struct Premises {
     pub tables: Vec<model::TableId>,
     /// The views and functions that have been written out in it, and the functions that would have been if they existed.
     pub views: Vec<FullName>,
+    /// Those of the search path that do not exist.
+    pub absent_schemas: Vec<String>,
     /// Whether it asks the catalog about definitions, which may be any.
     pub reads_definitions: bool,
     /// Whether it depends on which names exist, as with IF EXISTS, or a table that is not in the first schema of the path.
@@ -490,10 +492,11 @@ pub struct Premises {
 impl Premises {
     pub fn add(
         &mut self,
-        Self { tables, views, reads_definitions, rests_on_names, reads_unversioned, locks_rows }: Self,
+        Self { tables, views, absent_schemas, reads_definitions, rests_on_names, reads_unversioned, locks_rows }: Self,
     ) {
         self.tables.extend(tables);
         self.views.extend(views);
+        self.absent_schemas.extend(absent_schemas);
         self.reads_definitions |= reads_definitions;
         self.rests_on_names |= rests_on_names;
         self.reads_unversioned |= reads_unversioned;

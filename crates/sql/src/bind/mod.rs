@@ -63,14 +63,14 @@ pub fn bind(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, par
 fn bind_in(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, parameters: Parameters) -> Result<Bound> {
     let environment = &mut environment.clone();
     let is_built_in = |name: &str| SYSTEM_SCHEMAS.contains(&name) || name == model::temporary::ALIAS;
-    environment
-        .search_path
-        .retain(|name| schema.has_schema(name) && resolve::may_use(schema, name) || is_built_in(name));
+    let is_absent = |name: &mut String| !is_built_in(name) && !schema.has_schema(name);
+    let absent_schemas = environment.search_path.extract_if(.., is_absent).collect();
+    environment.search_path.retain(|name| is_built_in(name) || resolve::may_use(schema, name));
     let is_earlier = |at: &PreparedAt| (at.now, at.time_zone) != (environment.now, environment.time_zone);
     if let Some(PreparedAt { now, time_zone }) = parsed.prepared_at().filter(is_earlier) {
         environment.literal_clock = Some(query::clock_at(now, time_zone));
     }
-    on_large_stack(|| match parsed.syntax() {
+    let mut bound = on_large_stack(|| match parsed.syntax() {
         Syntax::Chain(chain) => chain::bind(parsed, chain, schema, environment, parameters),
         syntax => {
             let (statement, mut queries) =
@@ -84,7 +84,9 @@ fn bind_in(parsed: &Parsed, schema: &dyn Schema, environment: &Environment, para
                 premises: queries.premises(),
             })
         }
-    })
+    })?;
+    bound.premises.absent_schemas = absent_schemas;
+    Ok(bound)
 }
 
 fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {

@@ -131,8 +131,33 @@ pub fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
         tokens.push(token);
     }
     super::depth::check_tokens(&tokens)?;
+    find_plain_substrings(&mut tokens);
     super::word_order::adjust(&mut tokens);
     Ok(tokens)
+}
+
+/// Without FROM or FOR, `substring(..)` is a call like any other, and may mean a user's function.
+fn find_plain_substrings(tokens: &mut [TokenWithSpan]) {
+    // For each open bracket, the place of the `substring` that it belongs to.
+    let mut open = Vec::new();
+    for at in 1..tokens.len() {
+        match &tokens[at].token {
+            Token::LParen if is_any(&tokens[at - 1].token, &["substring"]) => open.push(Some(at - 1)),
+            Token::LParen => open.push(None),
+            Token::RParen => {
+                if let Some(Token::Word(word)) = open.pop().flatten().map(|name| &mut tokens[name].token) {
+                    word.keyword = Keyword::NoKeyword;
+                }
+            }
+            other => {
+                if let Some(name @ Some(_)) = open.last_mut()
+                    && is_any(other, &["from", "for"])
+                {
+                    *name = None;
+                }
+            }
+        }
+    }
 }
 
 /// Whether `(.. AS ..)` follows. A table that is called `try_cast` may be followed by a list of columns.

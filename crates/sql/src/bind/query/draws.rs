@@ -222,6 +222,14 @@ impl QueryBinder<'_> {
         Ok(())
     }
 
+    /// Has the calls made in the order of the expressions that they stand in. PostgreSQL computes a row column by column.
+    pub fn draw_in_order_of<'e>(&mut self, exprs: impl Iterator<Item = &'e Expr>) {
+        if self.draws.pending.len() > 1 {
+            let read = exprs.map(|expr| self.reads(expr)).collect_vec();
+            self.draws.pending.sort_by_cached_key(|(call, _)| read.iter().position(|it| it.contains(call)));
+        }
+    }
+
     /// A placeholder in the wrong place may also have caused an internal error.
     pub fn unless_draws_are_left<T>(&self, bound: Result<T>) -> Result<T> {
         let State { pending, used, .. } = &self.draws;

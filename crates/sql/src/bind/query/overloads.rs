@@ -8,7 +8,7 @@ use model::{Error, Expr, Result, SqlState, Type, View};
 use sqlparser::ast;
 
 use super::{QueryBinder, function::no_such_function, summaries::is_summary};
-use crate::parse::{Name, stored_name};
+use crate::parse::{Name, stored_name, type_named};
 
 /// PostgreSQL 15 lacks these, and the summaries. So a schema that has one of its own means that.
 const BEYOND_POSTGRES: &[&str] =
@@ -55,6 +55,10 @@ impl QueryBinder<'_> {
         let name = name.name.as_str();
         if is_summary(name) || BEYOND_POSTGRES.contains(&name) || UNARY.contains(&name) && args.len() != 1 {
             return Ok(true);
+        }
+        // A call is taken for a cast only if no function has just the type of its argument.
+        if let (Some(target), &[given]) = (type_named(name), &types[..]) {
+            return Ok(given != Type::Unknown && own.exact_arguments() == 1 && !has_cast_function(target, given));
         }
         let typed = types.iter().filter(|&&ty| ty != Type::Unknown).count();
         Ok(match Fit::of_built_in(name, &types) {
@@ -120,4 +124,22 @@ fn has_exact_form(name: &str, types: &[Type]) -> bool {
     };
     let is_mixed = matches!((name, types), ("mod" | "generate_series", [a, b, ..]) if a.unmodified() != b.unmodified());
     !POLYMORPHIC.contains(&name) && !is_mixed && types.iter().all(is_declared)
+}
+
+/// Whether PostgreSQL has a function that is named like `target`, and whose one parameter has the type `given`.
+fn has_cast_function(target: Type, given: Type) -> bool {
+    use Type::*;
+    let (target, given) = (target.unmodified(), given.unmodified());
+    let is_number = |ty| matches!(ty, SmallInt | Integer | BigInt | Real | Double | Numeric(_) | LongNumeric);
+    let is_numeric = |ty| matches!(ty, Numeric(_) | LongNumeric);
+    match (target, given) {
+        _ if target == given || is_numeric(target) && is_numeric(given) => false,
+        _ if is_number(target) && (is_number(given) || given == Jsonb) => true,
+        (Integer, Boolean | Letter) | (BigInt, Oid) | (Oid, BigInt) | (Boolean, Integer | Jsonb) => true,
+        (Text, Boolean | Bpchar | Name | Letter) | (Name, Text | Varchar(_) | Bpchar) => true,
+        (Varchar(_), Name) | (Bpchar, Name | Letter) | (Letter, Text | Integer) => true,
+        (Date | Time | Timestamp | TimestampTz, Timestamp | TimestampTz) | (Timestamp | TimestampTz, Date) => true,
+        (Time, Interval) | (Interval, Time) | (Reg(_), Text) => true,
+        _ => false,
+    }
 }

@@ -170,6 +170,7 @@ impl WriteBinder<'_, '_> {
         if !returning.is_empty() {
             kept.extend(plan.columns().into_iter().filter(|&column| others.has(column)));
         }
+        self.queries.draw_in_order_of(values.iter());
         self.queries.draw(&mut plan, values.iter_mut(), (&kept, &order))?;
         let new = self.compute_row(table, &mut plan, values)?;
         let only_deletes = adds == Expr::FALSE;

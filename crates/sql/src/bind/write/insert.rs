@@ -95,10 +95,15 @@ impl WriteBinder<'_, '_> {
         let keeps_order = insert.on_conflict.is_some() || !insert.returning.is_empty();
         let Given { mut plan, mut values, order } = self.given(&table, insert, keeps_order)?;
         let (are_few, kept) = (is_listed(&plan), order.iter().filter(|_| keeps_order).map(|key| key.column));
+        let is_one = self.rows_of(&insert.source).len() == 1;
+        // A query or a longer list gives its values first, and then the defaults follow.
+        if is_one {
+            self.add_drawing_defaults(&table, &mut values)?;
+            self.queries.draw_in_order_of(values.values());
+        }
         self.draw_for_row(&table, &mut plan, &mut values, (&kept.collect_vec(), &order))?;
         // A row that has a conflict never reaches the writer, and must be refused for a NULL all the same.
         let row = self.checked_row(&table, &mut plan, values, insert.on_conflict.is_some())?;
-        let is_one = self.rows_of(&insert.source).len() == 1;
         Ok(Proposed { table, plan, row, order, is_one, are_few })
     }
 
