@@ -196,7 +196,7 @@ async fn new_files_for_the_only_partition_are_no_truncate() {
     pair.skip(&pair.stops_with("was detached or dropped").await).await;
     for change in ["VACUUM FULL t", "CLUSTER t1 USING t1_pkey", "TRUNCATE t"] {
         pair.theirs.run(change).await;
-        pair.theirs.run("INSERT INTO marks VALUES (1)").await;
+        pair.theirs.run("UPDATE t SET a = a + 1 WHERE id < 10; INSERT INTO marks VALUES (1)").await;
         pair.agree_on("SELECT * FROM marks").await;
     }
     pair.agree_on(ALL).await;

@@ -317,6 +317,8 @@ fn after_a_stalled_commit(seed: u64, root: &Path) -> (Cluster, [String; 3]) {
         [Value::Text(time), Value::Int(count)] => (time.clone(), *count),
         seen => panic!("{seen:?}"),
     };
+    // The leader records long waits twice a second.
+    cluster.run_for(Duration::from_millis(130 * seed));
     let before = look(&mut cluster);
     cluster.holds_commits.send_replace(true);
     let reply = cluster.submit(1, "BEGIN; INSERT INTO t VALUES (2); COMMIT");
@@ -379,7 +381,7 @@ fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
 
 #[test]
 fn a_wait_for_the_voters_disks_outlasts_a_restart_of_all_just_after_it() {
-    Runner::new(0..1).expect_no_failure(|seed, root| {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
         let (mut cluster, [_, during, _]) = after_a_stalled_commit(seed, root);
         restart(&mut cluster, &[1, 2, 3]);
         let held = count_as_of(&mut cluster, &during) != Ok(Value::Int(2));

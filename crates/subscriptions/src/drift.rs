@@ -102,13 +102,15 @@ fn truncator_of_all(old: &Baseline, now: &Seen) -> Option<u32> {
     let is_partitioned = old.parts.iter().any(|it| it.file == 0);
     let is_same = |new: &SeenColumn| old.columns.iter().any(|it| (it.number, it.xid) == (new.number, new.xid));
     let old_parts = BTreeMap::from_iter(old.parts.iter().filter(|it| it.file != 0).map(|it| ((it.oid, it.xid), it)));
-    let mut xids = BTreeSet::new();
-    for (part, old) in now.parts.iter().filter_map(|it| Some((it, old_parts.get(&(it.seen.oid, it.seen.xid))?))) {
-        (old.file != part.seen.file && old.toast == part.seen.toast && part.rows_sign != 0).then_some(())?;
-        xids.insert(part.class_xid);
-    }
-    let earliest = xids.into_iter().reduce(|one, other| if is_before(one, other) { one } else { other })?;
-    (is_partitioned && now.columns.iter().all(|(it, _)| is_same(it))).then_some(earliest)
+    let parts =
+        Vec::from_iter(now.parts.iter().filter_map(|it| Some((it, old_parts.get(&(it.seen.oid, it.seen.xid))?))));
+    let &(first, _) = parts.first()?;
+    // VACUUM FULL takes a transaction for each partition, and counts its rows.
+    let is_truncated = parts
+        .iter()
+        .all(|(new, old)| old.file != new.seen.file && old.toast == new.seen.toast && new.class_xid == first.class_xid)
+        && (parts.len() > 1 || first.rows_sign != 0);
+    (is_partitioned && is_truncated && now.columns.iter().all(|(it, _)| is_same(it))).then_some(first.class_xid)
 }
 
 /// For the baseline that follows from `look`.

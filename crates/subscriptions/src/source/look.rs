@@ -170,9 +170,14 @@ impl Connection {
         first(&self.query(&query).await?, 0)
     }
 
-    /// Whether one of the table's first rows is older than this transaction, or may be.
+    /// Whether one of the table's first rows is older than this transaction, or may have replaced one that was.
     pub async fn has_rows_before(&mut self, oid: u32, xid: u32) -> Result<bool> {
-        let question = |sample: &str, _: &str| format!("EXISTS ({sample} WHERE age(xmin) > age('{xid}'::xid))");
+        let question = |sample: &str, name: &str| {
+            format!(
+                "EXISTS ({sample} WHERE age(xmin) > age('{xid}'::xid)) \
+                 OR EXISTS ({sample}) AND NOT EXISTS (SELECT FROM {name} WHERE ctid = '(0,1)')"
+            )
+        };
         self.ask_of_rows(oid, question, true).await
     }
 
