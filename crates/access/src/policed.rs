@@ -13,7 +13,9 @@ use sql::rights::{Need, Secured};
 
 /// Each kind of write to a table is kept once for each role, with both as they were then, and with its `Relied::mark`.
 #[derive(Default)]
-pub(crate) struct Policed(BTreeMap<(RoleId, TableId, Privileges), (Arc<Table>, Actor, usize)>);
+pub(crate) struct Policed(BTreeMap<Write, (Arc<Table>, Actor, usize)>);
+
+type Write = (RoleId, TableId, Privileges);
 
 impl Policed {
     pub fn add(&mut self, needs: &[Need], actor: &Actor, latest: &Snapshot, mark: usize) {

@@ -69,7 +69,7 @@ impl Request {
         transaction.require(&self.engine, &self.login, relied_on.min(held))?;
         access::check(needs, actor, view.snapshot.roles())?;
         if parsed.writes() {
-            transaction.relied.add(bound, identity, &self.engine.catalog().latest());
+            model::interrupt::caught(|| transaction.relied.add(bound, identity, &self.engine.catalog().latest()))?;
         }
         let is_blind = |need: &Need| {
             let to_read = || [Need { privileges: Some(Privileges::SELECT), extent: Extent::Whole, ..need.clone() }];
