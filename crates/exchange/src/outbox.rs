@@ -56,6 +56,7 @@ const WATCH_TURN: Duration = Duration::from_secs(2);
 
 pub struct Outbox {
     traffic: Arc<Traffic>,
+    account: Account,
     pairs: Vec<Pair>,
     open_pairs: AtomicUsize,
     meter: Arc<Meter>,
@@ -116,6 +117,7 @@ impl Outbox {
         let limit_bytes = (account.share_bytes() / SHARE_DIVISOR).clamp(HELD_BYTES.0, HELD_BYTES.1);
         Arc::new(Self {
             traffic: traffic.clone(),
+            account: account.clone(),
             open_pairs: pairs.len().into(),
             gathered_bytes: GATHERED_BYTES.min(limit_bytes * 3 / 4 / pairs.len().max(1)),
             pairs,
@@ -203,7 +205,7 @@ impl Outbox {
         let mut file = self.file.lock();
         let file = match &mut *file {
             Some(file) => file,
-            none => none.insert(self.meter.reservation.lock().account().spill_file()?),
+            none => none.insert(self.account.spill_file()?),
         };
         for pair in &self.pairs {
             let parcels: Vec<_> = pair.queue.lock().parcels.iter().filter(in_memory).cloned().collect();
@@ -222,14 +224,25 @@ impl Outbox {
     async fn pump(self: Arc<Self>, receiver: usize) -> Result<()> {
         let pair = &self.pairs[receiver];
         loop {
-            let step = {
+            let (step, new_bytes) = {
                 let queue = &mut *pair.queue.lock();
                 let costs = queue.parcels.iter().map(|parcel| parcel.cost_bytes);
                 let step =
                     queue.asker.step(costs, |bytes, senders| self.traffic.try_spend_allowance(pair.to, bytes, senders));
                 queue.pumping = step != Step::Wait;
-                step
+                let new_bytes = match step {
+                    Step::SendEager => queue.parcels.front().map(|parcel| parcel.cost_bytes),
+                    Step::Ask { bytes } => Some(bytes),
+                    Step::Wait | Step::SendGranted => None,
+                };
+                (step, new_bytes.filter(|_| pair.to != self.traffic.me))
             };
+            // Before the ask, so that no receiver's credit lies unused meanwhile.
+            if let Some(bytes) = new_bytes
+                && let Some(throttle) = self.account.throttle()
+            {
+                self.traffic.node.transport.pace(&throttle, pair.to, bytes).await;
+            }
             match step {
                 Step::Wait => return Ok(()),
                 Step::SendEager => self.send_first(pair, Message::Eager).await?,

@@ -66,6 +66,9 @@ impl Participant {
             node.governor.note_short_statement();
         }
         let priority = if terms.write.is_some() { Priority::Background } else { Priority::Foreground };
+        if priority == Priority::Foreground && terms.class == Class::Short {
+            node.governor.throttle().note_foreground();
+        }
         let participant = Arc::new(Self {
             node: node.clone(),
             exchanges: node

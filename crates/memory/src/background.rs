@@ -17,6 +17,9 @@ const LONG_AFTER: Duration = Duration::from_secs(10);
 /// A statement waits for a lead of this much, and of as much again as it has worked. So a small write is hardly delayed.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
+/// See `Age::is_throttled`.
+const THROTTLED_AFTER: Duration = Duration::from_millis(30);
+
 /// What a heavy statement is from its start.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Priority {
@@ -48,6 +51,11 @@ impl Age {
 
     pub fn priority(&self) -> Priority {
         if self.worked() < LONG_AFTER { self.first } else { Priority::Background }
+    }
+
+    /// A write that is as small as a correction is waited for too, and would gain nobody anything by resting.
+    pub fn is_throttled(&self) -> bool {
+        self.priority() == Priority::Background && self.worked() >= THROTTLED_AFTER
     }
 
     fn worked(&self) -> Duration {

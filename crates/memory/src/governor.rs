@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::{
-    Allowance, Backstop, Priority, SpillFile, Spooled, Tenancy, Watch, crowding,
+    Allowance, Backstop, Priority, SpillFile, Spooled, Tenancy, Throttle, Watch, crowding,
     file_calls::await_lock,
     hot_cache::Spare,
     loans::Loans,
@@ -188,6 +188,10 @@ impl Governor {
         self.tenants.short_statements.note();
     }
 
+    pub fn throttle(&self) -> &Arc<Throttle> {
+        &self.tenants.throttle
+    }
+
     /// Limits the size of all spill files together.
     pub fn set_spill_quota(&self, bytes: u64) {
         self.disk.quota_bytes.store(bytes, Relaxed);
@@ -352,6 +356,11 @@ impl Account {
 
     pub(crate) fn tenancy(&self) -> Option<Arc<Tenancy>> {
         self.0.demand.tenancy.lock().upgrade()
+    }
+
+    /// The node's, if this account's statement is to give way just now.
+    pub fn throttle(&self) -> Option<Arc<Throttle>> {
+        self.tenancy().or_else(|| self.allowance()?.overstayed())?.throttle().cloned()
     }
 
     /// Whether others have reserved a good part of the pool, while this one, with `held_bytes`, is within it.

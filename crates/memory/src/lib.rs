@@ -28,6 +28,7 @@ mod spill_file;
 mod spill_shares;
 mod spool;
 mod tenants;
+mod throttle;
 mod watch;
 
 pub use background::Priority;
@@ -54,6 +55,7 @@ pub use spawn::{Caller, Owner, Tasks, TheNode, spawn, spawn_blocking, spawn_bloc
 pub use spill_file::{Extent, SpillFile};
 pub use spool::{Spool, Spooled};
 pub use tenants::Tenancy;
+pub use throttle::Throttle;
 pub use watch::{StopOnDrop, Watch, check, check_every, check_room, check_room_for, interruptible, observe_turns};
 
 use arrow::{

@@ -68,6 +68,11 @@ impl Allowance {
         outcome
     }
 
+    /// Its place among the heavy statements, once it has overstayed.
+    pub(crate) fn overstayed(&self) -> Option<Arc<Tenancy>> {
+        self.tenancy.get().cloned()
+    }
+
     /// Only its own node knows whose a short statement is. On the others, all that have overstayed are one tenant.
     fn tenancy(&self) -> Arc<Tenancy> {
         let join = || self.tenants.join(&self.tenant.clone().unwrap_or_else(|| Tenant::ungrouped("")), self.priority);

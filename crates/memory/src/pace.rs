@@ -67,7 +67,7 @@ fn at_equal_turns(cpu: Duration, took: Duration, waited_for_a_core: Duration) ->
 }
 
 /// Only Linux tells, and only there do heavy threads give way.
-fn waited_for_a_core() -> Option<Duration> {
+pub(crate) fn waited_for_a_core() -> Option<Duration> {
     let figures = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
     Some(Duration::from_nanos(figures.split(' ').nth(1)?.parse().ok()?))
 }

@@ -12,7 +12,7 @@ use std::{
         Arc, Weak,
         atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll, Wake, Waker},
+    task::{Context, Poll, Wake, Waker, ready},
     time::{Duration, Instant},
 };
 
@@ -23,11 +23,12 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::{
-    PaceMeter, Priority,
+    PaceMeter, Priority, Throttle,
     background::{Age, Lead},
     cpu::estimated_cpu_time,
     pace::ShortStatements,
     slice::take_yielded,
+    throttle::Rest,
 };
 
 /// A tenant that was idle may be this far behind, at a weight of 100. So a statement that often waits for other nodes goes
@@ -46,6 +47,7 @@ pub(crate) struct Tenants {
     ready_tasks: AtomicUsize,
     lead: Lead,
     pub short_statements: ShortStatements,
+    pub throttle: Arc<Throttle>,
 }
 
 #[derive(Debug, Default)]
@@ -61,6 +63,8 @@ pub struct Tenancy {
     clock: Arc<Clock>,
     limits: ResourceLimits,
     age: Age,
+    /// Its latest turn as foreground work. A query that has become long work need not give way to its own past.
+    foreground_at: Mutex<Option<tokio::time::Instant>>,
     pub pace: PaceMeter,
 }
 
@@ -71,13 +75,20 @@ impl Tenants {
         let clock = clocks.get(&tenant.id).and_then(Weak::upgrade).unwrap_or_default();
         clocks.insert(tenant.id.clone(), Arc::downgrade(&clock));
         let (age, pace) = (Age::new(priority), PaceMeter::default());
-        Arc::new(Tenancy { tenants: self.clone(), clock, limits: tenant.limits, age, pace })
+        let foreground_at = Mutex::default();
+        Arc::new(Tenancy { tenants: self.clone(), clock, limits: tenant.limits, age, foreground_at, pace })
     }
 }
 
 impl Tenancy {
     pub(crate) fn quota_bytes(&self) -> usize {
         self.limits.memory_mib.map_or(usize::MAX, |mib| (mib as usize) << 20)
+    }
+
+    /// The node's, if this is long work and there is other work to give way to.
+    pub(crate) fn throttle(&self) -> Option<&Arc<Throttle>> {
+        let throttle = &self.tenants.throttle;
+        (self.age.is_throttled() && throttle.foreground_at() > *self.foreground_at.lock()).then_some(throttle)
     }
 
     fn is_ahead(&self) -> bool {
@@ -107,6 +118,11 @@ impl Tenancy {
         self.clock.virtual_time.fetch_add(counted, Relaxed);
         let threads = Handle::try_current().map_or(1, |pool| pool.metrics().num_workers() as u32);
         let weighted = Duration::from_nanos(counted) * ResourceLimits::default().weight.into();
+        if self.age.priority() == Priority::Foreground {
+            *self.foreground_at.lock() = Some(self.tenants.throttle.note_foreground());
+        } else if let Some(throttle) = self.throttle() {
+            throttle.add_turn(cpu);
+        }
         self.tenants.lead.add_turn(&self.age, cpu / threads, weighted / threads);
         self.pace.add_turn(cpu, self.tenants.short_statements.without_them(cpu, took));
         outcome
@@ -124,6 +140,8 @@ enum State {
     Ready(Priority),
     /// Long work that lets others go first. No tenant passes a turn for it meanwhile.
     HeldBack,
+    /// Long work that waits for the throttle, whatever wakes it.
+    Resting,
     /// Its wakers may outlive it.
     Ended,
 }
@@ -152,7 +170,7 @@ impl Readiness {
         let (priority, competes) = match state {
             State::Ready(priority) => (Some(priority), true),
             State::HeldBack => (Some(Priority::Background), false),
-            State::Away | State::Ended => (None, false),
+            State::Away | State::Resting | State::Ended => (None, false),
         };
         let of_tenants = [&self.tenants.ready_tasks, &self.clock.ready_tasks].into_iter().filter(move |_| competes);
         of_tenants.chain(priority.map(|priority| &self.tenants.lead.ready_tasks[priority as usize]))
@@ -175,6 +193,7 @@ struct Task {
     tenancy: Arc<Tenancy>,
     readiness: Arc<Readiness>,
     passes_since: Option<Instant>,
+    rest: Rest,
 }
 
 impl Task {
@@ -183,11 +202,15 @@ impl Task {
         let state = Mutex::new((State::Away, tenancy.age.priority()));
         let readiness = Arc::new(Readiness { tenants, clock, state, task: AtomicWaker::new() });
         readiness.set_ready();
-        Self { tenancy, readiness, passes_since: None }
+        Self { tenancy, readiness, passes_since: None, rest: Rest::default() }
     }
 
     fn poll<T>(&mut self, context: &mut Context, work: impl FnOnce(&mut Context) -> Poll<T>) -> Poll<T> {
         let Tenancy { tenants, age, .. } = &*self.tenancy;
+        if let Some(throttle) = self.tenancy.throttle().filter(|_| self.passes_since.is_none()) {
+            self.readiness.set(|_, _| State::Resting);
+            ready!(self.rest.poll(throttle, context));
+        }
         let is_held_back = tenants.lead.holds_back(age);
         if (is_held_back || self.tenancy.is_ahead())
             && self.passes_since.get_or_insert_with(Instant::now).elapsed() < LONGEST_PASSING

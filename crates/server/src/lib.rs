@@ -8,6 +8,7 @@ mod ownership;
 mod postgres;
 mod probes;
 mod stop;
+mod throttling;
 mod tls;
 
 pub use admin::{Recovery, appoint_admin, write_off};

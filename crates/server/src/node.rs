@@ -242,6 +242,7 @@ pub async fn assemble(config: Config, transport: Transport) -> Result<(Arc<Engin
     memory::spawn(TheNode, ownership::keep_claim(catalog_dir, segments_dir.clone()));
     let shards =
         Shards::open(segments_dir, catalog.clone(), transport.clone(), &governor, workers.short.clone()).await?;
+    memory::spawn(TheNode, crate::throttling::inform(governor.throttle().clone(), catalog.clone(), threads));
     probes::start(&transport, &catalog, &shards, probed);
     tokio::select! {
         () = shards.start_keeping(policy, &workers.heavy) => {}

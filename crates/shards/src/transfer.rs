@@ -370,6 +370,9 @@ impl Shards {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
             memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
+            if let Some(throttle) = memory::Throttle::of_caller() {
+                channel.pace(&throttle, chunk.len()).await;
+            }
             channel.send(chunk.into()).await?;
             on_progress();
         }

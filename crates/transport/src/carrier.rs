@@ -4,7 +4,7 @@
 //! unanswered. TCP knows that already, so asking it costs no packet. One stalled connection does not say which end is at
 //! fault: that takes the word of many nodes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use model::NodeId;
 
@@ -25,6 +25,11 @@ pub enum Delivery {
 /// Whatever carries a connection's bytes.
 pub trait Carrier: Send + Sync {
     fn delivery(&self) -> Delivery;
+
+    /// The shortest round trip that it has seen lately, if it keeps track.
+    fn least_round_trip(&self) -> Option<Duration> {
+        None
+    }
 }
 
 /// The peers to which packets are being lost, among a sample of these connections. Another `turn` takes another sample.
@@ -36,18 +41,10 @@ pub(crate) fn lossy_peers(connections: &[Arc<Connection>], turn: u64) -> Vec<Nod
     sample.into_iter().filter(|it| it.delivery() == Delivery::Stalled).map(|connection| connection.peer).collect()
 }
 
+#[cfg(target_os = "linux")]
 impl Carrier for tokio::net::TcpStream {
-    #[cfg(target_os = "linux")]
-    #[expect(unsafe_code, reason = "neither socket2 nor nix offers TCP_INFO")]
     fn delivery(&self) -> Delivery {
-        use std::os::fd::AsRawFd;
-        // SAFETY: the struct is plain integers, and the kernel writes no more than `length` bytes of it. If the call
-        // fails it stays zero, which reads as nothing to wait for.
-        let info = unsafe {
-            let (mut info, mut length) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
-            libc::getsockopt(self.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
-            info
-        };
+        let info = tcp_info(self);
         match (info.tcpi_unacked, info.tcpi_retransmits) {
             (0, _) => Delivery::Acknowledged,
             (_, 0) => Delivery::OnTheirWay,
@@ -55,8 +52,27 @@ impl Carrier for tokio::net::TcpStream {
         }
     }
 
-    #[cfg(not(target_os = "linux"))]
+    fn least_round_trip(&self) -> Option<Duration> {
+        Some(Duration::from_micros(tcp_info(self).tcpi_min_rtt.into())).filter(|least| !least.is_zero())
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+impl Carrier for tokio::net::TcpStream {
     fn delivery(&self) -> Delivery {
         Delivery::Acknowledged
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "neither socket2 nor nix offers TCP_INFO")]
+fn tcp_info(stream: &tokio::net::TcpStream) -> libc::tcp_info {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the struct is plain integers, and the kernel writes no more than `length` bytes of it. If the call
+    // fails it stays zero, which reads as nothing to wait for.
+    unsafe {
+        let (mut info, mut length) = (std::mem::zeroed::<libc::tcp_info>(), size_of::<libc::tcp_info>() as _);
+        libc::getsockopt(stream.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut length);
+        info
     }
 }

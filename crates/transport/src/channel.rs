@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use memory::Throttle;
 use model::{Result, SqlState};
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -42,6 +43,13 @@ impl Channel {
     pub(crate) fn pad(&self, padding: Bytes) {
         let connection = &self.sender.end.connection;
         connection.send_control(&mut connection.state.lock(), Frame::new(Kind::Ping, 0, padding));
+    }
+
+    /// See [`Transport::pace`](crate::Transport::pace).
+    pub async fn pace(&self, throttle: &Arc<Throttle>, bytes: usize) {
+        if throttle.admit_bytes(bytes).await {
+            self.sender.end.connection.time_round_trip(throttle);
+        }
     }
 
     /// See [`Sender::send`].

@@ -21,6 +21,7 @@ use crate::{
     lineage::OF_LINEAGE,
     liveness::{Action, Liveness},
     node::TransportNode,
+    round_trips::RoundTrips,
     ticks::Active,
     writer::{self, Writer},
 };
@@ -89,6 +90,7 @@ pub struct State {
     frames_written: u32,
     frames_read: u32,
     pub liveness: Liveness,
+    pub(crate) round_trips: RoundTrips,
     /// If this is a probe: the silent connection that it asks about.
     probing_for: Option<Weak<Connection>>,
 }
@@ -269,6 +271,7 @@ impl Connection {
                 self.send_control(&mut state, Frame::empty(Kind::Pong, 0))
             }
             Kind::Pong => {
+                state.round_trips.answered();
                 if let Some(silent) = state.probing_for.take() {
                     drop(state);
                     silent.upgrade().inspect(|silent| silent.state.lock().liveness.excuse());

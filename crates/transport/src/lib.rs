@@ -29,6 +29,7 @@ mod proof;
 #[cfg(test)]
 mod proof_tests;
 mod relay;
+mod round_trips;
 mod socket;
 #[cfg(test)]
 mod tests;

@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use memory::{Account, TheNode};
+use memory::{Account, TheNode, Throttle};
 use model::{Error, NodeId, Result, SqlState};
 use parking_lot::Mutex;
 use tokio::{
@@ -229,6 +229,13 @@ impl Transport {
 
     pub fn link(&self, to: NodeId) -> Link {
         Link(self.0.connection(to, false))
+    }
+
+    /// Waits until background work may send so many bytes to that node, or ask it for them.
+    pub async fn pace(&self, throttle: &Arc<Throttle>, to: NodeId, bytes: usize) {
+        if throttle.admit_bytes(bytes).await {
+            self.0.connection(to, false).time_round_trip(throttle);
+        }
     }
 
     pub fn serve_one_way(&self, handler: Weak<dyn OneWayHandler>) {
