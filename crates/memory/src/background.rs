@@ -8,7 +8,7 @@
 
 use std::{
     sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 /// A query that has had this much is long work from then on. It is also the most lead, since no query needs more.
@@ -17,8 +17,9 @@ const LONG_AFTER: Duration = Duration::from_secs(10);
 /// A statement waits for a lead of this much, and of as much again as it has worked. So a small write is hardly delayed.
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
-/// See `Age::is_throttled`.
-const THROTTLED_AFTER: Duration = Duration::from_millis(30);
+/// A write is not throttled before it has worked or lasted this long.
+const SMALL_WRITE_WORKS: Duration = Duration::from_millis(30);
+const SMALL_WRITE_LASTS: Duration = Duration::from_secs(2);
 
 /// What a heavy statement is from its start.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -41,12 +42,13 @@ pub(crate) struct Lead {
 #[derive(Debug)]
 pub(crate) struct Age {
     first: Priority,
+    began: Instant,
     worked_nanos: AtomicU64,
 }
 
 impl Age {
     pub fn new(first: Priority) -> Self {
-        Self { first, worked_nanos: AtomicU64::new(0) }
+        Self { first, began: Instant::now(), worked_nanos: AtomicU64::new(0) }
     }
 
     pub fn priority(&self) -> Priority {
@@ -55,7 +57,8 @@ impl Age {
 
     /// A write that is as small as a correction is waited for too, and would gain nobody anything by resting.
     pub fn is_throttled(&self) -> bool {
-        self.priority() == Priority::Background && self.worked() >= THROTTLED_AFTER
+        self.priority() == Priority::Background
+            && (self.worked() >= SMALL_WRITE_WORKS || self.began.elapsed() >= SMALL_WRITE_LASTS)
     }
 
     fn worked(&self) -> Duration {
@@ -128,6 +131,17 @@ mod tests {
         let (waits, share) = beside_rebuilds(&[(1000, 0); 300]);
         assert!(waits.iter().all(|&wait| wait <= 2002), "{waits:?}");
         assert!((0.49..=0.5).contains(&share), "{share}");
+    }
+
+    #[test]
+    fn a_write_is_throttled_once_it_is_not_small() {
+        let aged = |first, turns| {
+            let age = Age { began: Instant::now() + Duration::from_secs(3600), ..Age::new(first) };
+            Lead::default().add_turn(&age, TURN * turns, TURN * turns);
+            age.is_throttled()
+        };
+        assert_eq!([10, 100].map(|turns| aged(Priority::Background, turns)), [false, true]);
+        assert_eq!([100, 10_000].map(|turns| aged(Priority::Foreground, turns)), [false, true]);
     }
 
     #[test]
