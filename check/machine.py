@@ -69,6 +69,8 @@ class Machine:
         command += [f"CHECK_SWITCHES={self.switch_file}"]
         command += [f"FAKETIME_TIMESTAMP_FILE={self.clock}", "FAKETIME_CACHE_DURATION=1", "DONT_FAKE_MONOTONIC=1"]
         command += ["FAKETIME_FORCE_MONOTONIC_FIX=0"]  # With that fix, timed waits return at once and threads spin.
+        if self.inline_limit == "4KiB":  # Its longer writes are inlined too, and it has others make the files of its flushes.
+            command += ["SHARDLINE_WIDE_SHARDS=8"]
         command += [self.binary, "node", "--name", self.role, "--domain", self.role, "--data", self.data]
         command += ["--listen", self.listen, "--sql", self.sql, "--memory", f"{BUDGET_MIB}MiB", "--threads", "2"]
         command += ["--secret-file", SECRET, "--flight", f"{self.ip}:{FLIGHT_PORT}", "--http", f"{self.ip}:8433"]

@@ -86,6 +86,13 @@ impl Cluster {
         cluster.up(nodes, &format!("{USUAL_OPTIONS} --inline-limit {inline_limit}")).await
     }
 
+    /// A cluster that inlines as one of hundreds of nodes does, beyond a limit of 2 KiB for small commits.
+    pub async fn as_if_wide(nodes: usize, options: &str) -> Self {
+        let mut cluster = Self::unstarted();
+        cluster.variables.push(("SHARDLINE_WIDE_SHARDS", "8"));
+        cluster.up(nodes, &format!("{options} --inline-limit 2KiB")).await
+    }
+
     pub fn unstarted_on_files() -> Self {
         let mut cluster = Self::unstarted();
         cluster.variables.push(NO_INLINING);

@@ -307,7 +307,10 @@ struct Seen {
 /// The limit is so low that some statements write files, and some transactions spill. Each vector starts a flush.
 #[tokio::test]
 async fn random_transactions_agree_with_a_model_of_snapshot_isolation() {
-    let cluster = Cluster::start_with(3, "--memory 256MiB --threads 2 --inline-limit 2KiB").await;
+    compare_with_a_model(Cluster::start_with(3, "--memory 256MiB --threads 2 --inline-limit 2KiB").await).await
+}
+
+pub async fn compare_with_a_model(cluster: Cluster) {
     let clients = join_all([1, 2, 3].map(|node| cluster.connect(node))).await;
     for (seed, distribution) in [(1, "BY (k)"), (2, "BY (v)"), (3, "REPLICATED")] {
         clients[0]

@@ -52,6 +52,7 @@ mod known_oddities;
 mod lake;
 mod large_catalog;
 mod launcher;
+mod long_commits;
 mod lookups;
 mod lost_voters;
 mod matching;

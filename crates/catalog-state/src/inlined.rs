@@ -114,6 +114,29 @@ impl Inlined {
         Self { table: clone, ..self }
     }
 
+    /// Pieces of about this many bytes when encoded, which `append` joins again.
+    pub fn divided(self, piece_bytes: usize) -> Vec<Self> {
+        let empty = Self { rows: Vec::new(), deleted: Vec::new(), ..self };
+        let (mut pieces, mut bytes) = (vec![empty.clone()], 0);
+        let mut place_for = |pieces: &mut Vec<Self>, item_bytes: usize| {
+            if bytes > 0 && bytes + item_bytes > piece_bytes {
+                pieces.push(empty.clone());
+                bytes = 0;
+            }
+            bytes += item_bytes;
+            pieces.len() - 1
+        };
+        for row in self.deleted {
+            let place = place_for(&mut pieces, model::encoded_len(&row));
+            pieces[place].deleted.push(row);
+        }
+        for run in self.rows {
+            let place = place_for(&mut pieces, model::encoded_len(&run));
+            pieces[place].rows.push(run);
+        }
+        pieces
+    }
+
     /// `later` must be of the same table and write.
     pub fn append(&mut self, later: Self) {
         self.rows.extend(later.rows);

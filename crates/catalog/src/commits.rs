@@ -11,17 +11,18 @@ use crate::{Catalog, Pin};
 impl Catalog {
     /// The first page of them. `wanted.after` must be before `wanted.through`. It costs a call only if the hashes are not
     /// those of one of this node's replicas, or if the node has not kept the commits.
-    pub async fn inlined(&self, mut wanted: Wanted) -> Result<Page<Inlined>> {
+    pub async fn inlined(&self, wanted: Wanted) -> Result<Page<Inlined>> {
         self.node.reach(wanted.seen_at).await?;
-        {
-            let recent = &self.node.follower.mirror.lock().recent;
-            match recent.complete_after(wanted.table, wanted.hashes) {
-                Some(known) if known <= wanted.after => return Ok(recent.page(wanted, self.node.limits.piece_bytes)),
-                Some(known) => wanted.through = known.min(wanted.through),
-                None => {}
-            }
+        let kept = self.node.follower.mirror.lock().recent.page(wanted, self.node.limits.piece_bytes);
+        match kept {
+            Ok(page) => Ok(page),
+            Err(lacking) => self.node.client.ask(Request::Inlined(lacking)).await,
         }
-        self.node.client.ask(Request::Inlined(wanted)).await
+    }
+
+    /// What the table's commits after this version have brought to this node's replicas. None if it had no room for all.
+    pub fn own_inlined_bytes(&self, table: TableId, after: Version) -> Option<u64> {
+        self.node.follower.mirror.lock().recent.tallied_bytes(table, after)
     }
 
     /// Lets this node keep so much of the inlined commits that the feed brings it.
@@ -31,7 +32,12 @@ impl Catalog {
 
     /// False if a commit that inlines so much more would have been refused at this snapshot.
     pub fn has_room_to_inline(&self, snapshot: &Snapshot, table: TableId, bytes: u64) -> bool {
-        snapshot.unflushed(table).map_or(0, |it| it.tally.bytes) + bytes <= self.node.limits.unflushed_bytes
+        bytes <= self.room_to_inline(snapshot, table)
+    }
+
+    /// How much a commit could have inlined at this snapshot.
+    pub fn room_to_inline(&self, snapshot: &Snapshot, table: TableId) -> u64 {
+        self.node.limits.unflushed_bytes.saturating_sub(snapshot.unflushed(table).map_or(0, |it| it.tally.bytes))
     }
 
     /// Keeps a version that something else, such as a bookmark, has kept so far.

@@ -16,6 +16,7 @@ mod hot_shards;
 mod kept;
 mod keys;
 mod listings;
+mod long_commits;
 mod materialized;
 mod narrow;
 mod node;

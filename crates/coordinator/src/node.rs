@@ -23,6 +23,7 @@ pub struct Coordinator {
     pub workers: usize,
     pub(crate) groups_in_use: GroupsInUse,
     pub(crate) waiting_plans: Arc<tokio::sync::Semaphore>,
+    pub(crate) long_writes: Arc<tokio::sync::Semaphore>,
 }
 
 impl Coordinator {
@@ -33,6 +34,7 @@ impl Coordinator {
         let waiting_plans = crate::waiting_plans::places(&governor);
         Self {
             waiting_plans,
+            long_writes: crate::long_commits::places(&governor),
             catalog,
             shards,
             executor,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use catalog::{Class, Ticket};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
     Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
@@ -47,6 +47,7 @@ pub struct Run {
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
+    pub(crate) allowance: Option<crate::long_commits::Allowance>,
     pub(crate) keeper: crate::kept::Keeper,
 }
 
@@ -82,6 +83,7 @@ impl Run {
             later_pin: None,
             stragglers_avoided: 0,
             narrow: Default::default(),
+            allowance: None,
             keeper: Default::default(),
         }
     }
@@ -119,17 +121,25 @@ impl Run {
     }
 
     /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
-    pub async fn write(&mut self, query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
+    pub async fn write(&mut self, mut query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
                 .with_hint("Start a node that is lost, or add one."));
         }
         self.allow_narrow_write(&table).await?;
-        let written = match self.write_here(&query, &table, &mut input).await? {
+        self.allowance = None;
+        self.allowance = self.allowance_for(&table);
+        let mut written = self.write_here(&query, &table, &mut input).await?;
+        if written.is_none() && input.is_none() && self.makes_few_rows_alone(&query, &table)? {
+            input = Some(self.turn_into_input(&mut query).boxed().await?);
+            written = self.write_here(&query, &table, &mut input).await?;
+        }
+        let written = match written {
             Some(written) => written,
             None => Box::pin(self.write_by_plan(query, table.clone(), input)).await?,
         };
+        self.allowance = None;
         self.end_narrow_write(table, written).await
     }
 

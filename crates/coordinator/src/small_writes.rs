@@ -8,12 +8,13 @@ use expression::Compiled;
 use futures::{StreamExt, stream};
 use model::{
     BATCH_ROWS, Batches, Column, Error, Result, SortKey, Table, Value,
-    logical::{Logical, Query},
+    logical::{Logical, Names, Query},
     schema_of,
 };
+use planner::Goal;
 use shards::Written;
 
-use crate::Run;
+use crate::{Run, retry::Work};
 
 /// Rows that grow beyond this while their defaults and casts are computed are left to the operators, which take few at a time.
 const COMPUTED_BYTES: usize = 2 << 20;
@@ -61,20 +62,48 @@ impl Run {
 
     /// How much a write may bring to this node, for the commit's record or for a narrow segment.
     pub(crate) fn keepable_bytes(&self) -> usize {
-        self.inline_bytes().max(self.narrow.write_bytes)
+        self.inline_bytes().max(self.narrow.write_bytes).max(self.allowance.as_ref().map_or(0, |it| it.bytes))
     }
 
     /// How much of its rows and deletions the statement may keep instead of writing files.
     pub(crate) fn inline_bytes(&self) -> usize {
-        let (node, snapshot) = (&self.scope.node, &self.view.snapshot);
+        let node = &self.scope.node;
         let has_room = node.uncommitted.used_bytes() < node.governor.pool_bytes() / KEPT_ONE_IN;
-        let may_inline = self.scope.may_inline
-            && has_room
+        if has_room && self.may_inline() { node.shards.inline_limit_bytes() } else { 0 }
+    }
+
+    pub(crate) fn may_inline(&self) -> bool {
+        self.scope.may_inline
             // The commit would be too late to ask: it can make files only on this node, whose disk may be the full one.
-            && node.shards.disks_have_room_to_inline()
-            && !snapshot.is_staged()
-            && snapshot.cluster_version() >= model::ClusterVersion::V3;
-        if may_inline { node.shards.inline_limit_bytes() } else { 0 }
+            && self.scope.node.shards.disks_have_room_to_inline()
+            && !self.view.snapshot.is_staged()
+            && self.view.snapshot.cluster_version() >= model::ClusterVersion::V3
+    }
+
+    /// Whether the query reads nothing that is stored, as one over `unnest` or a series, and is expected to give few rows.
+    /// Its plan would take those to their owners only to have them sent back, and on a wide cluster that wakes every node.
+    pub(crate) fn makes_few_rows_alone(&self, query: &Query, table: &Table) -> Result<bool> {
+        let (node, snapshot) = (&self.scope.node, &self.view.snapshot);
+        if !node.shards.is_wide(snapshot)
+            || !self.may_compute_here()
+            || query.output.len() != table.columns.len()
+            || crate::run::reads_any_source(query)
+        {
+            return Ok(false);
+        }
+        let Ok(all) = node.executor.assignments(snapshot, self.view.down()) else { return Ok(false) };
+        let rows = || Ok(self.planner(query.clone(), Goal::Answer, all.within(None)?)?.forecast().rows);
+        Ok(self.scope.watched(rows)? <= BATCH_ROWS as f64)
+    }
+
+    /// Runs the query, and leaves one in its place that only passes the answer on.
+    pub(crate) async fn turn_into_input(&mut self, query: &mut Query) -> Result<Batches> {
+        let mut names = Names::default();
+        let output = Vec::from_iter(query.output.iter().map(|&it| names.column(query.names.of(it), it.ty)));
+        let (root, (shared, recursions, order)) = (Logical::Input { columns: output.clone() }, Default::default());
+        let query = std::mem::replace(query, Query { shared, recursions, root, output, order, names });
+        let answer = self.spool_work(Work::Query(query, Goal::Answer)).await?;
+        Ok(self.read(answer))
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch};
 use catalog::{Change, FollowRename, Member, MemberState, TextDigest};
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use model::{Batches, Column, Error, NodeId, Result, SqlState, Type, logical::Query, temporary};
 use planner::Goal;
 use sql::Statement;
@@ -22,6 +22,12 @@ pub async fn execute(run: &mut Run, transaction: &mut Transaction, statement: St
     // During an outage, the views in `shardline` must still be answered.
     if matches!(&statement, Statement::Query { query, .. } if !run::reads_any_source(query)) {
         run.ticket.needs = None;
+    }
+    if transaction.keeps_much(&run.scope.node) {
+        let read = crate::long_commits::tables_read_by(&statement);
+        if transaction.spill_to_read(&run.scope.node, &read).boxed().await? {
+            run.view = transaction.peek(&run.scope.node).await?;
+        }
     }
     // It runs a query for each partition, but nothing that follows can depend on the rows.
     let only_truncates = matches!(statement, Statement::Steps { tag: "TRUNCATE TABLE", .. });

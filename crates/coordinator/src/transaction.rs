@@ -5,6 +5,7 @@ use std::{
 };
 
 use catalog::{Change, Inlined, Intent, Pin, Snapshot, Ticket, UserChange};
+use futures::FutureExt;
 use memory::{Account, Reservation};
 use model::{
     ClusterVersion,
@@ -138,8 +139,8 @@ impl Transaction {
             let (pin, ticket) = Box::pin(node.unless_unfit(node.catalog.pin_with_ticket(user))).await?;
             (self.pin, lent) = (Some(Arc::new(pin)), ticket);
         }
-        if self.kept_bytes() > node.shards.inline_limit_bytes() {
-            Box::pin(self.spill(node, |_| true)).await?;
+        if self.keeps_much(node) {
+            Box::pin(self.spill_excess(node)).await?;
         }
         if writes && self.writes.iter().any(|(_, written)| !written.segments.is_empty()) {
             Box::pin(self.shrink_listings(node)).await?;
@@ -185,6 +186,33 @@ impl Transaction {
         self.writes.iter().map(|(_, written)| written.kept.tally().bytes as usize).sum()
     }
 
+    /// Whether it keeps more than a small commit may.
+    pub(crate) fn keeps_much(&self, node: &Coordinator) -> bool {
+        self.kept_bytes() > node.shards.inline_limit_bytes()
+    }
+
+    /// Leaves it no more than its commit's record may take.
+    async fn spill_excess(&mut self, node: &Coordinator) -> Result<()> {
+        let Some(snapshot) = self.pinned().cloned() else { return Ok(()) };
+        let long_limit = |table: &Table| node.shards.long_commit_bytes(&snapshot, table);
+        let limits = self.writes.iter().filter_map(|(table, _)| long_limit(table));
+        let is_too_much = limits.min().is_none_or(|limit_bytes| self.kept_bytes() > limit_bytes);
+        let others = self.writes.iter().filter(|(table, _)| long_limit(table).is_none());
+        let others_bytes: u64 = others.map(|(_, written)| written.kept.tally().bytes).sum();
+        let are_others_too_much = others_bytes > node.shards.inline_limit_bytes() as u64;
+        self.spill(node, |(table, _)| is_too_much || are_others_too_much && long_limit(table).is_none()).await
+    }
+
+    /// Before a statement that reads these tables, and so sends what is kept of them to all nodes. Says whether that was
+    /// too much.
+    pub(crate) async fn spill_to_read(&mut self, node: &Coordinator, tables: &[TableId]) -> Result<bool> {
+        let read = self.writes.iter().filter(|(table, _)| tables.contains(&table.id));
+        if read.map(|(_, written)| written.kept.tally().bytes).sum::<u64>() <= node.shards.inline_limit_bytes() as u64 {
+            return Ok(false);
+        }
+        self.spill(node, |(table, _)| tables.contains(&table.id)).await.map(|()| true)
+    }
+
     /// Writes files for the kept rows and deletions of the tables that are `chosen`. The rows keep their ids.
     async fn spill(&mut self, node: &Coordinator, chosen: impl Fn(&(Arc<Table>, Written)) -> bool) -> Result<()> {
         let (Some(intent), Some(pin)) = (&self.intent, &self.pin) else { return Ok(()) };
@@ -193,7 +221,7 @@ impl Transaction {
                 let (table, written) = write;
                 node.shards.suspect(pin.down());
                 let (snapshot, kept) = (pin.snapshot().clone(), written.kept.pieces().to_vec());
-                let files = node.shards.spill(snapshot, table.clone(), intent.id(), kept).await?;
+                let files = node.shards.spill(snapshot, table.clone(), intent.id(), kept).boxed().await?;
                 self.spilled.extend(std::mem::take(&mut written.kept).pieces().iter().map(Arc::downgrade));
                 written.merge(files);
             }
@@ -370,7 +398,10 @@ impl Transaction {
         self.spilled.sort_by_key(Weak::as_ptr);
         self.spilled.dedup_by(|one, other| one.ptr_eq(other));
         let in_savepoints: usize = self.spilled.iter().filter_map(Weak::upgrade).map(|it| it.memory_bytes()).sum();
-        let kept_bytes = KEPT_COPIES * self.kept_bytes() + in_savepoints;
+        // Small writes pass their limit by one statement at most.
+        let long_bytes = self.kept_bytes().saturating_sub(2 * node.shards.inline_limit_bytes());
+        let kept_bytes =
+            KEPT_COPIES * (self.kept_bytes() - long_bytes) + crate::long_commits::COPIES * long_bytes + in_savepoints;
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
         reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments), kept_bytes)?;
         self.count_statistics(&node.uncommitted_statistics, node.uncommitted.used_bytes());
@@ -541,9 +572,14 @@ impl Transaction {
     /// Spills what the commit's record could not take.
     async fn fit_in_record(&mut self, scope: &Scope) -> Result<()> {
         let (node, Some(snapshot)) = (&scope.node, self.pinned().cloned()) else { return Ok(()) };
-        let is_too_much = self.kept_bytes() > node.shards.inline_limit_bytes();
+        if self.keeps_much(node) {
+            scope.guard(self.spill_excess(node)).await?;
+        }
+        let (is_long, limit_bytes) = (self.keeps_much(node), node.shards.inline_limit_bytes());
         let is_chosen = |(table, written): &(Arc<Table>, Written)| {
-            is_too_much || !node.catalog.has_room_to_inline(&snapshot, table.id, written.kept.tally().bytes)
+            // No shard's replicas get more than a small commit could bring them.
+            is_long && written.kept.bytes_of_fullest_range() > limit_bytes
+                || !node.catalog.has_room_to_inline(&snapshot, table.id, written.kept.tally().bytes)
         };
         scope.guard(self.spill(node, is_chosen)).await
     }

@@ -45,6 +45,8 @@ pub struct Attempt {
     past_runs: Vec<Branch>,
     /// Whether it fails with `STRAGGLER` when one node is far slower than the others, and they could do without it.
     pub leaves_stragglers: bool,
+    /// As in `Terms`, for the runs that are yet to begin.
+    pub inline_bytes: usize,
 }
 
 /// How a run of a stage ended, unless it failed. A failure is an error, and ends the attempt too.
@@ -73,7 +75,17 @@ impl Executor {
     pub fn attempt(&self, terms: Terms, snapshot: Arc<Snapshot>, account: Account) -> Result<Attempt> {
         let participant = Participant::new(&self.0, terms, snapshot, account, None)?;
         let (held, freed, input, last_exchange, past_runs) = Default::default();
-        Ok(Attempt { participant, held, freed, input, last_exchange, past_runs, leaves_stragglers: false })
+        let inline_bytes = participant.terms.inline_bytes;
+        Ok(Attempt {
+            participant,
+            inline_bytes,
+            held,
+            freed,
+            input,
+            last_exchange,
+            past_runs,
+            leaves_stragglers: false,
+        })
     }
 }
 
@@ -224,7 +236,7 @@ impl Attempt {
             }
         }
         Ok(Orders {
-            terms: self.participant.terms.clone(),
+            terms: Terms { inline_bytes: self.inline_bytes, ..self.participant.terms.clone() },
             run: RunId(self.past_runs.len() as u32 + 1),
             tree,
             stage,

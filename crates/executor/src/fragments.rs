@@ -71,7 +71,8 @@ fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<(Tasks<Result<Up>>, Repo
     run.free_superseded();
     let (mut pipelines, mut tasks) = (Pipelines::new(&run, orders), Tasks::default());
     for job in orders.stage.jobs.iter().filter(|job| run.participant.is_among(&job.nodes)) {
-        let work = into_sink(&run, job, &mut pipelines)?.map_ok(|report| Up::Done(Box::new(report)));
+        let work = into_sink(&run, job, orders.terms.inline_bytes, &mut pipelines)?
+            .map_ok(|report| Up::Done(Box::new(report)));
         tasks.spawn(Caller, in_own_slices(run.sink_cpu.over(work)).in_current_span());
     }
     for plan in orders.stage.operators() {
@@ -97,13 +98,18 @@ fn start(run: Arc<LocalRun>, orders: &Orders) -> Result<(Tasks<Result<Up>>, Repo
     Ok((tasks, Report { coverage: pipelines.coverage, ..Report::default() }))
 }
 
-fn into_sink(run: &Arc<LocalRun>, job: &Job, pipelines: &mut Pipelines) -> Result<BoxFuture<'static, Result<Report>>> {
+fn into_sink(
+    run: &Arc<LocalRun>,
+    job: &Job,
+    inline_bytes: usize,
+    pipelines: &mut Pipelines,
+) -> Result<BoxFuture<'static, Result<Report>>> {
     let (participant, run, plan) = (run.participant.clone(), run.clone(), &job.plan);
     Ok(match &job.sink {
         Sink::Answer => keep_answer(run, pipelines.answer(plan)?).boxed(),
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
         Sink::Write => {
-            let inline_bytes = participant.terms.inline_bytes / job.nodes.resolve(&participant.assignment).len();
+            let inline_bytes = inline_bytes / job.nodes.resolve(&participant.assignment).len();
             let origin = client_rows::table_columns(job, &participant).map_or(Origin::Query, |_| Origin::Client);
             fill(
                 Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin, columns: plan.columns.len() },

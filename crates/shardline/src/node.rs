@@ -99,6 +99,9 @@ pub struct Arguments {
     /// A table of up to this many rows has a few files, and not one in every shard [default: by the cluster's size]
     #[arg(long, value_name = "ROWS")]
     narrow_rows: Option<u64>,
+    /// For checks on few nodes: a cluster of so many shards inlines as a large one does
+    #[arg(long, value_name = "SHARDS", hide = true)]
+    wide_shards: Option<std::num::NonZeroUsize>,
     #[command(flatten)]
     upkeep: Upkeep,
     #[command(flatten)]
@@ -149,7 +152,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workers: runtimes.workers(),
         probed: runtimes.probed(),
         threads,
-        policy: server::Policy { narrow_rows: arguments.narrow_rows, ..arguments.upkeep.policy() },
+        policy: server::Policy {
+            narrow_rows: arguments.narrow_rows,
+            wide_shards: arguments.wide_shards.map(usize::from).or(arguments.upkeep.policy().wide_shards),
+            ..arguments.upkeep.policy()
+        },
         tls: arguments.security.tls(&for_clients)?,
         secret: arguments.security.secret(arguments.listen, &for_clients)?,
     };

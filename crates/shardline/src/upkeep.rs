@@ -24,7 +24,7 @@ pub struct Upkeep {
     /// How long running work may go on after SIGTERM [default: 15]
     #[arg(long, value_name = "SECONDS")]
     grace: Option<u32>,
-    /// A commit of up to this much writes no file. 0 always writes files [default: 256KiB]
+    /// A commit of up to this much writes no file. 0 always writes files [default: 256KiB, and more from 32 nodes on]
     #[arg(long, value_name = "SIZE", value_parser = inline_limit)]
     inline_limit: Option<Size>,
     /// How long dropped tables and the earlier states of others are kept while there is room. 0 keeps none [default: 86400]
@@ -34,6 +34,9 @@ pub struct Upkeep {
 
 /// An entry of Raft's log that is slow to arrive costs the leader its office.
 const MOST_INLINED: Size = Size(1 << 20);
+
+/// Those of 32 nodes. With fewer, a file in every shard costs little.
+const WIDE_SHARDS: usize = 128;
 
 fn inline_limit(text: &str) -> Result<Size, String> {
     let size = if text.trim_end_matches(char::is_alphabetic) == "0" { Size(0) } else { text.parse()? };
@@ -78,6 +81,7 @@ impl Upkeep {
             bytes_per_second: self.move_rate.map_or(64 << 20, |size| size.0 as u64),
             scrub_every: Duration::from_secs(self.scrub_every.map_or(86_400, u64::from)),
             inline_bytes: self.inline_limit.map_or(256 << 10, |size| size.0),
+            wide_shards: self.inline_limit.is_none().then_some(WIDE_SHARDS),
             narrow_rows: None,
             history: Duration::from_secs(self.history.unwrap_or(86_400)),
         }

@@ -49,6 +49,9 @@ const LEAST_TIME_TO_ABORT: Duration = Duration::from_secs(2);
 /// A commit that waits for the end of a rewrite tries again after half of its wait so far, but within these bounds.
 const HELD_PAUSES: (Duration, Duration) = (Duration::from_millis(10), Duration::from_millis(100));
 
+/// About what a part of a commit takes when it is full of listings.
+const INLINED_PIECE_BYTES: usize = 192 << 10;
+
 /// Segments that are being topped up at once.
 const TOP_UPS: usize = 8;
 
@@ -156,7 +159,8 @@ impl Shards {
             let mut changes = other.clone();
             changes.extend(held_since.map(|since| Change::Waited(since.elapsed().as_millis() as u32)));
             changes.extend(keys.iter().flat_map(|keys| keys.claims()));
-            changes.extend(inlined.iter().cloned().map(|inlined| Change::Inline { inlined, checked }));
+            let pieces = inlined.iter().flat_map(|whole| self.in_pieces(whole));
+            changes.extend(pieces.map(|inlined| Change::Inline { inlined, checked }));
             if !segments.is_empty() {
                 changes.extend([Change::KeepThreeHolders, Change::ConfirmedAt(confirmed)]);
             }
@@ -245,6 +249,16 @@ impl Shards {
         };
         join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
         Ok(version)
+    }
+
+    /// No entry of Raft's log may be long, and one change cannot span two of them.
+    fn in_pieces(&self, whole: &Arc<Inlined>) -> Vec<Arc<Inlined>> {
+        let is_long = whole.tally().bytes > self.inline_limit_bytes() as u64;
+        let piece_bytes = INLINED_PIECE_BYTES.min(self.inline_limit_bytes());
+        match is_long && self.0.catalog.latest().cluster_version() >= model::ClusterVersion::V10 {
+            true => Inlined::clone(whole).divided(piece_bytes).into_iter().map(Arc::new).collect(),
+            false => vec![whole.clone()],
+        }
     }
 
     /// Files that are gone because the transaction's lease ran out are no lost data.

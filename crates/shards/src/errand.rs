@@ -4,7 +4,8 @@
 
 use std::{sync::Arc, time::Duration};
 
-use catalog::{Inlined, IntentId, MemberState, Segment, Snapshot};
+use catalog::{Inlined, IntentId, MemberState, Segment, Snapshot, Wanted};
+use futures::FutureExt;
 use memory::{Account, TheNode};
 use model::{ClusterVersion, Error, NodeId, Result, RowId, SqlState, Table, Version};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub(crate) enum Errand {
     WriteNarrow { table: Arc<Table>, intent: IntentId, kept: Vec<Arc<Inlined>> },
     /// Fewer files for some that the intent has written. It needs `ClusterVersion::V7`.
     Merge { version: Version, table: Arc<Table>, intent: IntentId, segments: Vec<Segment> },
+    /// Files for a range of a table's inlined commits. It needs `ClusterVersion::V10`.
+    Flush { table: Arc<Table>, intent: IntentId, wanted: Wanted },
 }
 
 /// One for each `Errand`.
@@ -57,7 +60,7 @@ impl Shards {
             && self.has_errands()
         {
             true => None,
-            false => match self.perform(&errand, snapshot, account).await {
+            false => match self.perform(&errand, snapshot, account).boxed().await {
                 Err(error) if error.is_local_to_files() && self.has_errands() => Some(error),
                 outcome => return outcome,
             },
@@ -72,7 +75,7 @@ impl Shards {
         }
         match own_error {
             Some(error) => Err(error),
-            None => self.perform(&errand, snapshot, account).await,
+            None => self.perform(&errand, snapshot, account).boxed().await,
         }
     }
 
@@ -102,7 +105,7 @@ impl Shards {
     fn helpers(&self, errand: &Errand) -> Vec<NodeId> {
         let vectors = match errand {
             Errand::ShareARow { vectors, .. } | Errand::NamedAmong { vectors, .. } => &vectors[..],
-            Errand::Spill { .. } | Errand::WriteNarrow { .. } | Errand::Merge { .. } => &[],
+            Errand::Spill { .. } | Errand::WriteNarrow { .. } | Errand::Merge { .. } | Errand::Flush { .. } => &[],
         };
         let lacked = |node| vectors.iter().filter(|it| it.holders.iter().all(|holder| holder.node != node)).count();
         let latest = self.0.catalog.latest();
@@ -138,6 +141,9 @@ impl Shards {
             )),
             Errand::Merge { version, table, intent, segments } => {
                 Done::Spilled(Box::new(Box::pin(self.merge_here(*version, table, *intent, segments, account)).await?))
+            }
+            Errand::Flush { table, intent, wanted } => {
+                Done::Spilled(Box::new(Box::pin(self.flush_range(snapshot, table, *intent, *wanted, account)).await?))
             }
             Errand::Spill { table, intent, kept } => {
                 Done::Spilled(Box::new(Box::pin(self.write_out(snapshot, table, *intent, kept, account)).await?))

@@ -294,6 +294,7 @@ async fn a_move_drops_no_replica_on_the_word_of_a_node_that_has_yet_to_look_for_
         bytes_per_second: 1 << 30,
         scrub_every: never,
         inline_bytes: 0,
+        wide_shards: None,
         narrow_rows: None,
         history: Duration::ZERO,
     };

@@ -62,6 +62,8 @@ pub(crate) enum Request {
     Check(FileId, Segment),
     /// The answer is a `Result<Done>`. It needs `ClusterVersion::V4`.
     Errand(Box<Errand>, Version),
+    /// To those that flush a table: the sender has too much of its commits after this version. It needs `ClusterVersion::V10`.
+    Crowded(TableId, Version),
 }
 
 impl Shards {
@@ -106,6 +108,10 @@ impl Shards {
                 }
                 Request::Cut(..) | Request::Verify(..) | Request::Check(..) | Request::Errand(..) => {
                     unreachable!("it was answered above")
+                }
+                Request::Crowded(table, after) => {
+                    self.0.inlining.crowded.lock().insert(table, after);
+                    Ok(())
                 }
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }

@@ -50,6 +50,8 @@ pub struct Policy {
     pub scrub_every: Duration,
     /// A commit of up to this much writes no file.
     pub inline_bytes: usize,
+    /// A cluster of so many shards is wide, and inlines more than that for its large tables.
+    pub wide_shards: Option<usize>,
     /// A table of up to this many rows is narrow. Without it, the limit follows from the cluster's size.
     pub narrow_rows: Option<u64>,
     /// How long the past states of tables stay. The leader's value counts, but a node that has zero makes none.
@@ -113,6 +115,9 @@ impl Shards {
         self.0.has_reported_losses.store(true, Ordering::SeqCst);
         self.report_lag().await;
         self.0.inlining.limit_bytes.store(policy.inline_bytes, Ordering::Relaxed);
+        if let Some(shards) = policy.wide_shards {
+            self.0.inlining.wide_shards.get_or_init(|| shards);
+        }
         self.0.narrow_rows.get_or_init(|| policy.narrow_rows);
         // Commits wait for a flush that falls behind, so it does not give way to queries as other upkeep does.
         memory::spawn_on(&self.0.workers, TheNode, self.clone().flush_tables());

@@ -71,6 +71,14 @@ fn random_faults_with_inlined_commits() {
     });
 }
 
+#[test]
+fn random_faults_with_long_commits() {
+    Runner::new(0..18).expect_no_failure(|seed, root| {
+        let inline_bytes = [100, 600, 256 << 10, 200][seed as usize % 4];
+        run_on(Cluster::found_wide(seed, root, machines_for(seed), inline_bytes), Chaos::strike_after_a_burst)
+    });
+}
+
 /// Under the lower limits of rows the tables spread in the midst of the faults, and under the highest they never do.
 #[test]
 fn random_faults_with_narrow_tables() {

@@ -120,6 +120,7 @@ impl Mirror {
         let has_room = self.unwritten.len() + update.objects.len() <= UNWRITTEN_ENTRIES;
         let is_taken = has_room && self.arriving.is_none() && update.is_only_inlined();
         if is_taken {
+            self.recent.note(&update.objects);
             self.unwritten.append(&mut update.objects);
         }
         is_taken
@@ -129,6 +130,7 @@ impl Mirror {
     /// which may wait for the disk and so is done without the mirror's lock. After that, call `finish`.
     pub fn begin(&mut self, update: &mut Update) -> (Arc<Store>, impl FnOnce(&mut Rows) -> io::Result<()> + use<>) {
         if update.afresh {
+            self.recent.start_over(update.version);
             let new_store = Some(Store::new(self.dir.clone(), self.limits.resident_bytes));
             self.arriving = Some(Arriving { new_store, ..Arriving::default() });
         }
@@ -154,7 +156,7 @@ impl Mirror {
             arriving.former_replicas.extend(own.map(|(shard, replica)| ((shard, replica.generation), ended.until)));
         }
         let new_store = arriving.new_store.clone();
-        self.recent.note_clones(&update.objects);
+        self.recent.note(&update.objects);
         let (mut unfollowed, mut collect) = (Vec::new(), None);
         if new_store.is_none() {
             let unread = self.records.gc_watermark.min(self.store.oldest_reader().unwrap_or(self.records.gc_watermark));
@@ -218,7 +220,7 @@ impl Mirror {
         self.records.gc_watermark = gc_watermark.max(self.records.gc_watermark);
         self.former_replicas.retain(|_, until| *until > self.records.gc_watermark);
         self.snapshots.retain(|snapshot| snapshot.version() >= gc_watermark);
-        self.recent.forget_through(gc_watermark);
+        self.recent.forget_below(gc_watermark);
     }
 
     /// Having heard nothing of a version never counts as "nothing has changed".

@@ -3,7 +3,12 @@
 use catalog_state::{
     Deleted, Inlined, KeyClaim, KeyHash, KeyRows, NewKeys, Page, Premise, Wanted,
     samples::vector,
-    state::{feed::Position, inlined, objects::Overlay},
+    state::{
+        feed::Position,
+        inlined,
+        objects::Overlay,
+        rows::{ReadRows, Space},
+    },
 };
 use model::{ClusterVersion, RowId};
 use rand::{prelude::*, rngs::StdRng};
@@ -13,10 +18,13 @@ use crate::offer::Offer;
 
 impl Bench {
     fn inlining(nodes: u16) -> Self {
+        Self::of_build(ClusterVersion::V3, nodes)
+    }
+
+    fn of_build(build: ClusterVersion, nodes: u16) -> Self {
         let mut bench = Self::new(0);
         for node in 1..=nodes {
-            let (build, token) = (ClusterVersion::V3, node.into());
-            bench.apply(Command::JoinWith { build, token, profile: profile(node) }).unwrap();
+            bench.apply(Command::JoinWith { build, token: node.into(), profile: profile(node) }).unwrap();
         }
         bench
     }
@@ -211,7 +219,7 @@ fn upkeep_is_in_no_log_and_breaks_no_premise() {
 
 #[test]
 fn what_a_node_takes_for_complete_is_what_a_voter_would_say_through_moves_splits_and_gaps() {
-    let (mut from_memory, node) = (0, NodeId(2));
+    let (from_memory, node) = (std::cell::Cell::new(0), NodeId(2));
     for seed in 0..40 {
         let (mut bench, mut dice, mut mirror) = (Bench::inlining(5), StdRng::seed_from_u64(seed), mirror(node));
         mirror.recent.limit_bytes = *[1000, 1 << 20].choose(&mut dice).unwrap();
@@ -247,17 +255,16 @@ fn what_a_node_takes_for_complete_is_what_a_voter_would_say_through_moves_splits
             assert_eq!([snapshot.unflushed(ORDERS), remade.unflushed(ORDERS)], [stored; 2]);
             let shards = snapshot.shard_map().shards.iter().map(|shard| (ORDERS, snapshot.hashes_of(shard)));
             for (table, hashes) in shards.chain([(REGIONS, [Snapshot::home_hash(REGIONS); 2].into())]) {
-                let known = wanted(snapshot, table, hashes).zip(mirror.recent.complete_after(table, hashes));
-                let Some(wanted) = known.map(|(it, after)| Wanted { after: it.after.max(after), ..it }) else {
-                    continue;
-                };
-                let kept = all_commits(wanted, |wanted| Ok(mirror.recent.page(wanted, 300)));
+                let Some(wanted) = wanted(snapshot, table, hashes) else { continue };
+                let kept = all_commits(wanted, |wanted| match mirror.recent.page(wanted, 300) {
+                    Ok(page) => Ok(page).inspect(|page| from_memory.set(from_memory.get() + page.commits.len())),
+                    Err(lacking) => bench.state.inlined(&bench.rows(), lacking).unwrap(),
+                });
                 assert_eq!(kept, bench.inlined(wanted), "seed {seed}");
-                from_memory += kept.unwrap().len();
             }
         }
     }
-    assert!(from_memory > 10_000, "{from_memory}");
+    assert!(from_memory.get() > 10_000, "{from_memory:?}");
 }
 
 #[test]
@@ -271,4 +278,53 @@ fn the_feed_brings_a_node_only_the_rows_of_its_replicas() {
     let brought = bench.state.update(&bench.rows(), node, &mirror.position(), 1 << 20).unwrap().inlined.unwrap();
     let own = shards.iter().filter(|shard| shard.replicas.iter().any(|replica| replica.node == node));
     itertools::assert_equal(brought[0].1.rows.iter().map(|run| run.hash.get()), own.map(|shard| shard.start));
+}
+
+#[test]
+fn a_long_commit_comes_in_pieces_is_read_by_any_range_and_leaves_no_slice_behind() {
+    let (mut bench, mut dice) = (Bench::of_build(ClusterVersion::V10, 3), StdRng::seed_from_u64(0));
+    let (intent, checked) = (bench.begin(), bench.state.records.version);
+    let hashes = Vec::from_iter((0..200).map(|_| dice.random::<u64>()).chain([0, u64::MAX]));
+    let Change::Inline { inlined: mut whole, .. } = insertion(intent, ORDERS, &hashes) else { unreachable!() };
+    let deleted = |(number, &hash)| Deleted { hash: KeyHash::new(hash), id: RowId { write: 1, number } };
+    Arc::make_mut(&mut whole).deleted = (0..).zip(&hashes[100..]).map(deleted).collect();
+    let pieces = Inlined::clone(&whole).divided(500);
+    assert!(pieces.len() > 10 && pieces.iter().all(|piece| model::encoded_len(piece) < 520));
+    let changes = pieces.into_iter().map(|piece| Change::Inline { inlined: piece.into(), checked }).collect();
+    let version = Version(bench.commit(intent, changes).unwrap());
+
+    let ranges = (0..50).map(|_| dice.random::<[u64; 2]>()).map(|[one, other]| (one.min(other), one.max(other)));
+    for hashes in ranges.chain([(0, u64::MAX), (0, 0), (u64::MAX, u64::MAX)]) {
+        let expected = Vec::from_iter(whole.part(|hash| hash.is_within(hashes)).map(|part| (version, part)));
+        assert_eq!(bench.inlined(wanted(&bench.followed(), ORDERS, hashes).unwrap()).unwrap(), expected);
+    }
+    let prefix = Space::InlinedSlice.key([]);
+    let slices = |bench: &Bench| bench.rows().scan::<()>(prefix.clone(), &prefix).unwrap().count();
+    assert!(slices(&bench) > 100);
+    let flush = bench.flush_of(ORDERS).unwrap();
+    bench.write(|_| vec![flush]).unwrap();
+    bench.collect();
+    assert_eq!((slices(&bench), inlined::stored_bytes(&bench.rows()).unwrap()), (0, 0));
+}
+
+#[test]
+fn a_node_keeps_its_commits_until_their_flush_and_asks_only_for_those_of_a_gap() {
+    let (mut bench, node) = (Bench::inlining(3), NodeId(1));
+    let mut mirror = mirror(node);
+    mirror.recent.limit_bytes = 1 << 20;
+    bench.load(ORDERS);
+    bench.pull(node, &mut mirror);
+    let mut versions = Vec::new();
+    // The feed leaves out what follows the first commit that passes the size of an update.
+    for rows in [&[1][..], &[200, 1], &[1]] {
+        versions.extend(rows.iter().map(|&rows| Version(bench.insert(ORDERS, &vec![0; rows]).unwrap())));
+        bench.pull(node, &mut mirror);
+    }
+    bench.collect();
+    bench.insert(REGIONS, &[Snapshot::home_hash(REGIONS)]).unwrap();
+    bench.pull(node, &mut mirror);
+    let latest = mirror.latest();
+    let all = wanted(&latest, ORDERS, latest.hashes_of(latest.shard_at(0))).unwrap();
+    let page = |after| mirror.recent.page(Wanted { after, ..all }, 300).map(|it| it.through).map_err(|it| it.through);
+    assert_eq!([all.after, versions[0], versions[2]].map(page), [Ok(versions[0]), Err(versions[2]), Ok(versions[3])]);
 }

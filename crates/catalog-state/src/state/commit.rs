@@ -384,7 +384,7 @@ impl<'base> Commit<'base> {
     }
 
     fn inline(&mut self, rows: &Rows, inlined: Arc<Inlined>, checked: Version) -> Result<(), Fault> {
-        let (table, version) = (inlined.table, self.version());
+        let table = inlined.table;
         if !self.has_passed {
             self.table(rows, table)?;
         }
@@ -402,7 +402,7 @@ impl<'base> Commit<'base> {
             logged.deleted.extend(&inlined.deleted);
         });
         // A past state that was kept since the check may have taken the room.
-        inlined::add(rows, &mut self.draft, version, inlined, (!self.has_passed).then_some(self.limits))
+        inlined::add(rows, self.base, &mut self.draft, inlined, (!self.has_passed).then_some(self.limits))
     }
 
     /// In a table that the writer has emptied, it can have deleted only its own rows.

@@ -186,7 +186,8 @@ impl State {
         let ranges = self.records.hashes_on(node, update.manifests.iter().map(|(manifest, _)| *manifest));
         let (mut commits, mut bytes) = (Vec::new(), 0);
         for table in BTreeSet::from_iter(update.objects.iter().filter_map(table)) {
-            for commit in inlined::between(rows, table, since, update.version)? {
+            let wanted = ranges.iter().copied().chain([[home_hash(table); 2].into()]).collect();
+            for commit in inlined::between(rows, table, (since, update.version), wanted)? {
                 let (version, whole) = commit?;
                 let Some(part) = part_for(&whole, &ranges) else { continue };
                 if bytes / INLINED_PIECES > piece_bytes {

@@ -19,6 +19,7 @@ use super::{
     loans,
     objects::{NEWEST, Object, ObjectKey},
     rows::{ReadRows, Rows, Space},
+    slices,
 };
 use crate::{
     Limits,
@@ -29,6 +30,11 @@ use crate::{
 
 /// A page ends once this many pieces of the feed have been looked through, however little of that was wanted.
 const READ_PIECES: usize = 8;
+
+/// A commit of more than this share of a piece of the feed is stored in slices.
+const SLICED_ONE_IN: usize = 4;
+
+pub(super) const ALL_HASHES: (u64, u64) = (0, u64::MAX);
 
 /// What one version does to them.
 #[derive(Default)]
@@ -69,22 +75,26 @@ struct Retired {
 /// Adds them to the draft of `version`.
 pub(super) fn add(
     rows: &Rows,
+    base: &Records,
     draft: &mut Draft,
-    version: Version,
     inlined: Arc<Inlined>,
     limits: Option<&Limits>,
 ) -> Result<(), Fault> {
-    let (table, tally) = (inlined.table, inlined.tally());
+    let (table, tally, version) = (inlined.table, inlined.tally(), Version(base.version.0 + 1));
+    let added_bytes = draft.inlined.tally(table).bytes + tally.bytes;
     let earlier = draft.objects.over(rows, NEWEST).unflushed(table)?;
     let earlier = earlier.unwrap_or(Unflushed { after: Version(version.0 - 1), ..Unflushed::default() });
     let unflushed = Unflushed { written: version, tally: earlier.tally + tally, ..earlier };
     if let Some(limits) = limits
-        && (unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + tally.bytes > limits.inlined_bytes)
+        && (unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + added_bytes > limits.inlined_bytes)
     {
         return Err(Error::new(SqlState::TOO_MUCH_INLINED, "the catalog has no room for more inlined rows").into());
     }
-    if draft.inlined.added.insert(table, inlined).is_some() {
-        return Err(Error::internal("a commit inlines rows of one table twice").into());
+    let may_be_divided = draft.cluster_version(base) >= Some(&ClusterVersion::V10);
+    match draft.inlined.added.get_mut(&table) {
+        None => drop(draft.inlined.added.insert(table, inlined)),
+        Some(earlier) if may_be_divided => Arc::make_mut(earlier).append(Arc::unwrap_or_clone(inlined)),
+        Some(_) => return Err(Error::internal("a commit inlines rows of one table twice").into()),
     }
     draft.objects.put(ObjectKey::Unflushed(table), Object::Unflushed(unflushed));
     Ok(())
@@ -157,7 +167,8 @@ pub(super) fn note_vectors(rows: &Rows, draft: &mut Draft, version: Version) -> 
     Ok(())
 }
 
-pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Result<()> {
+/// Without `slicing`, every commit is one row, as before cluster version 10.
+pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits, slicing: Option<&Limits>) -> io::Result<()> {
     for (index, retired) in (0..).zip(&edits.retired) {
         rows.write(&Space::Retired.key([version.0, index]), retired)?;
     }
@@ -173,7 +184,9 @@ pub(super) fn record(rows: &mut Rows, version: Version, edits: &Edits) -> io::Re
         rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? + unflushed.tally.bytes))?;
     }
     for (&table, inlined) in &edits.added {
-        rows.write(&key(table, version), &(version, inlined))?;
+        let is_long = slicing.is_some_and(|it| inlined.tally().bytes > (it.piece_bytes / SLICED_ONE_IN) as u64);
+        let stand_in = is_long.then(|| slices::write(rows, version, inlined)).transpose()?;
+        rows.write(&key(table, version), &(version, stand_in.as_ref().unwrap_or(inlined)))?;
     }
     let bytes: u64 = edits.added.values().map(|inlined| inlined.tally().bytes).sum();
     if bytes == 0 { Ok(()) } else { rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? + bytes)) }
@@ -187,6 +200,7 @@ pub(super) fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result
             return Ok(());
         }
         rows.erase_between(&key(table, Version(0)), &key(table, Version(through.0 + 1)))?;
+        slices::erase(rows, table, Version(0), through)?;
         rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? - bytes))
     })?;
     freed.into_iter().try_for_each(|table| loans::erase_unused(rows, table))?;
@@ -195,12 +209,13 @@ pub(super) fn forget_below(rows: &mut Rows, gc_watermark: Version) -> io::Result
 
 /// Erases what there is of the table's own commits after one version and through another.
 pub(super) fn erase(rows: &mut Rows, table: TableId, after: Version, through: Version) -> io::Result<()> {
-    let commits = between(rows, table, after, through)?;
+    let commits = between(rows, table, (after, through), vec![ALL_HASHES])?;
     let bytes = commits.map(|commit| Ok(commit?.1.tally().bytes)).sum::<io::Result<u64>>()?;
     if bytes == 0 {
         return Ok(());
     }
     rows.erase_between(&key(table, Version(after.0 + 1)), &key(table, Version(through.0 + 1)))?;
+    slices::erase(rows, table, after, through)?;
     rows.write(&Space::InlinedBytes.key([]), &(stored_bytes(rows)? - bytes))
 }
 
@@ -209,15 +224,18 @@ pub fn stored_bytes(rows: &impl ReadRows) -> io::Result<u64> {
     Ok(rows.read(&Space::InlinedBytes.key([]))?.unwrap_or(0))
 }
 
-/// The table's own commits, without those that it has borrowed.
+/// The table's own commits, without those that it has borrowed. They may lack what is outside the `ranges` of key hashes.
 pub(super) fn between(
     rows: &impl ReadRows,
     table: TableId,
-    after: Version,
-    through: Version,
+    (after, through): (Version, Version),
+    ranges: Vec<(u64, u64)>,
 ) -> io::Result<impl Iterator<Item = io::Result<(Version, Inlined)>>> {
     let [start, end] = [after, through].map(|version| key(table, Version(version.0 + 1)));
-    Ok(rows.scan_between(&start, &end)?.map(|row| Ok(row?.1)))
+    Ok(rows.scan_between(&start, &end)?.map(move |row| {
+        let (_, (version, stored)) = row?;
+        Ok((version, slices::read(rows, version, stored, &ranges)?))
+    }))
 }
 
 fn key(table: TableId, version: Version) -> Vec<u8> {
@@ -243,7 +261,8 @@ impl State {
             return Ok(Err(too_old(seen_at)));
         }
         let (mut commits, mut read_bytes, mut bytes) = (Vec::new(), 0, 0);
-        for commit in loans::borrowed(rows, table, after, through)?.chain(between(rows, table, after, through)?) {
+        let borrowed = loans::borrowed(rows, table, (after, through), hashes)?;
+        for commit in borrowed.chain(between(rows, table, (after, through), vec![hashes])?) {
             let (version, whole) = commit?;
             read_bytes += whole.memory_bytes();
             if let Some(part) = whole.part(|hash| hash.is_within(hashes)) {

@@ -94,12 +94,14 @@ pub(super) fn with_same_commits(
 pub(super) fn borrowed(
     rows: &impl ReadRows,
     table: TableId,
-    after: Version,
-    through: Version,
+    (after, through): (Version, Version),
+    hashes: (u64, u64),
 ) -> io::Result<impl Iterator<Item = io::Result<(Version, Inlined)>>> {
     let wanted = loans(rows, Space::Borrowed, table)?.into_iter().filter_map(move |loan| loan.within(after, through));
     let commits = wanted.map(move |loan| {
-        let commits = inlined::between(rows, loan.lender, loan.after, loan.through)?;
+        // A replicated table's rows are stored under the home hash of their lender.
+        let hashes = if loan.is_replicated { inlined::ALL_HASHES } else { hashes };
+        let commits = inlined::between(rows, loan.lender, (loan.after, loan.through), vec![hashes])?;
         io::Result::Ok(commits.map_ok(move |(version, it)| (version, it.copied_to(table, loan.is_replicated))))
     });
     Ok(commits.flatten_ok().map(|commit| commit?))

@@ -43,6 +43,7 @@ mod rights;
 pub mod room;
 pub mod rows;
 mod shared_flush;
+mod slices;
 pub mod small_commits;
 mod spare_states;
 pub mod stages;
@@ -284,7 +285,8 @@ impl State {
         self.small_commits.note(version, &draft, self.limits);
         removals::record(rows, version, &draft.removals)?;
         log::record(rows, version, &draft.logged)?;
-        self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined))?;
+        let slicing = (self.cluster_version() >= ClusterVersion::V10).then_some(self.limits);
+        self.counting_inlined(rows, |rows| inlined::record(rows, version, &draft.inlined, slicing))?;
         for (key, object) in draft.objects.changes() {
             objects::write(rows, (key.clone(), version, object.clone()))?;
             if let (objects::ObjectKey::Table(dropped), None) = (key, object) {

@@ -73,6 +73,8 @@ pub enum Space {
     Lent = 45,
     /// Table: the version through which only loans keep its inlined commits.
     RetiredOnLoan = 46,
+    /// Table, version, slice: a share of a long inlined commit. Only voters have it.
+    InlinedSlice = 47,
     /// Table. Only voters have it.
     KeyTurn = 48,
     /// Table. Only voters have it.

@@ -190,6 +190,8 @@ impl Run {
 
     async fn run_steps(&mut self, work: &mut LongQuery, mut attempt: Attempt) -> Result<Finished> {
         let (mut late, started) = (BTreeSet::new(), Instant::now());
+        // Each wave would keep all of a long commit's allowance.
+        attempt.inline_bytes = attempt.inline_bytes.min(self.inline_bytes().max(self.narrow.write_bytes));
         self.take_over(work, &mut attempt).await?;
         loop {
             // The planner goes on planning for the nodes of the attempt that made it, so this holds for later stages too.

@@ -19,6 +19,8 @@ const CONTROL_BYTES_PER_NODE: f64 = 200.0;
 
 pub struct Forecast {
     pub wire_bytes: f64,
+    /// Of its answer.
+    pub rows: f64,
     /// The positions of a table's columns that the query joins or groups by.
     pub keys: BTreeSet<(TableId, Vec<usize>)>,
 }
@@ -56,6 +58,6 @@ impl Forecast {
                 keys.insert((table, parts.iter().map(|it| it.1).collect()));
             }
         }
-        Self { wire_bytes: hindsight::expected_bytes(plan) + nodes * CONTROL_BYTES_PER_NODE, keys }
+        Self { wire_bytes: hindsight::expected_bytes(plan) + nodes * CONTROL_BYTES_PER_NODE, rows: plan.rows(), keys }
     }
 }

@@ -1,7 +1,7 @@
 //! Puts inlined rows and deletions in segments. Rows keep their ids, so a DELETE that commits meanwhile need not know.
 //!
 //! One node flushes a table for all of its shards, so what is flushed is a single version for each table. Two nodes may
-//! try at once: the catalog takes the first.
+//! try at once: the catalog takes the first. On a `wide` cluster it has other nodes make the files.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -15,14 +15,17 @@ use arrow::{
     compute::filter_record_batch,
 };
 use catalog::{Change, Inlined, IntentId, KeyHash, Snapshot, Tally, Unflushed, Wanted};
-use futures::{StreamExt, TryStreamExt, stream};
-use memory::Account;
-use model::{BATCH_ROWS, Error, Result, RowId, SegmentKind, Table, TableId, Type, schema_of};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use memory::{Account, Reservation, TheNode};
+use model::{BATCH_ROWS, Error, Result, RowId, SegmentKind, Table, TableId, Type, Version, schema_of};
 use statistics::Collector;
 use storage::row_ids;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::encoded::{batch_of, decode};
+use super::{
+    encoded::{batch_of, decode},
+    wide::Patience,
+};
 use crate::{
     Shards, Written,
     duty::Absent,
@@ -31,6 +34,7 @@ use crate::{
     load::Load,
     narrow,
     order::in_order,
+    transfer::Request,
 };
 
 /// A flush leaves up to two files in every shard, so it waits until a table has this much or this share of the pool. More
@@ -52,7 +56,13 @@ const NEXT_REPLICA_AFTER: Duration = Duration::from_secs(10);
 const REST: Duration = Duration::from_millis(250);
 const REST_PER_TABLE: Duration = Duration::from_millis(1);
 
+/// Fewer rows and deletions make few enough files for one node.
+const DIVIDED_ROWS: u64 = 64;
+
 const RETRY_AFTER: Duration = Duration::from_secs(5);
+
+/// The tables of which some node has more than it should keep, each with the version after which it has that.
+pub(crate) type Crowded = parking_lot::Mutex<HashMap<TableId, Version>>;
 
 /// What this node has seen of a table's unflushed commits after one version.
 #[derive(Clone, Copy)]
@@ -64,11 +74,15 @@ struct Waiting {
 
 impl Shards {
     pub(crate) async fn flush_tables(self) -> Infallible {
-        let (mut changes, mut known) = (self.0.catalog.changes(), HashMap::new());
+        let (mut changes, mut known, mut told) = (self.0.catalog.changes(), HashMap::new(), HashMap::new());
         loop {
             changes.mark_unchanged();
             let (latest, earlier, mut tables) = (self.0.catalog.latest(), std::mem::take(&mut known), 0);
+            told.retain(|_, at: &mut Instant| at.elapsed() < RETRY_AFTER);
             for (table, unflushed) in latest.all_unflushed() {
+                if !told.contains_key(&table) && self.tell_if_crowded(&latest, table, unflushed) {
+                    told.insert(table, Instant::now());
+                }
                 if latest.home_shard(table).replicas.iter().any(|replica| replica.node == self.0.me) {
                     let new = Waiting { since: Instant::now(), due_since: None, failed_at: None };
                     let key = (table, unflushed.after);
@@ -82,11 +96,26 @@ impl Shards {
                 tokio::task::consume_budget().await;
             }
             drop(latest);
+            self.0.inlining.crowded.lock().retain(|&table, after| known.contains_key(&(table, *after)));
             sleep(REST + REST_PER_TABLE * tables).await;
             if known.is_empty() {
                 let _ = changes.changed().await;
             }
         }
+    }
+
+    /// The patience of a wide cluster counts on an even spread. A busy key, or many busy tables, must end it.
+    fn tell_if_crowded(&self, latest: &Snapshot, table: TableId, Unflushed { after, tally, .. }: Unflushed) -> bool {
+        let own_bytes = || self.0.catalog.own_inlined_bytes(table, after);
+        let is_crowded = self.is_wide(latest)
+            && tally.bytes >= self.flush_bytes()
+            && own_bytes().is_none_or(|bytes| bytes >= self.flush_bytes());
+        for node in latest.home_shard(table).replicas.iter().map(|replica| replica.node).filter(|_| is_crowded) {
+            let this = self.clone();
+            let tell = async move { this.ask(node, &Request::Crowded(table, after)).await };
+            memory::spawn(TheNode, async move { timeout(RETRY_AFTER, tell).await });
+        }
+        is_crowded
     }
 
     async fn flush_if_due(
@@ -96,9 +125,17 @@ impl Shards {
         unflushed: Unflushed,
         waiting: &mut Waiting,
     ) -> Result<()> {
-        let is_due = unflushed.tally.bytes >= self.flush_bytes()
-            || waiting.since.elapsed() >= FLUSH_AFTER - STAGGER * (table.0 % STAGGERED_TABLES)
-            || unflushed.vectors > unflushed.after;
+        let is_due_after = |Patience { bytes, time }| {
+            unflushed.tally.bytes >= bytes.max(self.flush_bytes())
+                || waiting.since.elapsed() >= FLUSH_AFTER + time - STAGGER * (table.0 % STAGGERED_TABLES)
+        };
+        let patience = || {
+            let is_crowded = self.0.inlining.crowded.lock().get(&table) == Some(&unflushed.after);
+            let table = (!is_crowded && self.is_wide(latest)).then(|| latest.table_by_id(table)).flatten();
+            table.map(|table| self.patience(latest, &table, unflushed)).unwrap_or_default()
+        };
+        let is_due =
+            is_due_after(Patience::default()) && is_due_after(patience()) || unflushed.vectors > unflushed.after;
         if !is_due || waiting.failed_at.is_some_and(|at| at.elapsed() < RETRY_AFTER) {
             return Ok(());
         }
@@ -128,24 +165,65 @@ impl Shards {
         let Some((definition, unflushed)) = snapshot.table_by_id(table).zip(snapshot.unflushed(table)) else {
             return Ok(());
         };
-        let (after, mut through, mut tally) = (unflushed.after, unflushed.after, Tally::default());
-        let (mut commits, mut reservation) = (Vec::new(), account.reservation());
-        while through < unflushed.written && tally.bytes < 3 * self.flush_bytes() {
-            let wanted = Wanted { seen_at, table, hashes: (0, u64::MAX), after: through, through: unflushed.written };
-            let page = catalog.inlined(wanted).await?;
+        let Unflushed { after, mut written, mut tally, .. } = unflushed;
+        let wanted = Wanted { seen_at, table, hashes: (0, u64::MAX), after, through: written };
+        let (intent, files) = if self.is_worth_dividing(snapshot, &definition, tally).await? {
+            let intent = catalog.begin_write().await?;
+            let files = Box::pin(self.flush_widely(snapshot, &definition, intent.id(), wanted, account)).await?;
+            (intent, checked(&definition, files, tally)?)
+        } else {
+            let mut reservation = account.reservation();
+            let (commits, through) = self.oldest_commits(wanted, &mut reservation).await?;
+            (written, tally) = (through, tally_of(&commits));
+            let intent = catalog.begin_write().await?;
+            let files = self.write_out(snapshot, &definition, intent.id(), &commits, account).await?;
+            (intent, files)
+        };
+        gate::pass("flushed").await;
+        let flush = Change::Flush { table, after, through: written, tally };
+        self.commit(&intent, seen_at, vec![(definition, files)], vec![flush]).await.map(drop)
+    }
+
+    /// Whether the files for so much would be too many for one node to make.
+    async fn is_worth_dividing(&self, snapshot: &Arc<Snapshot>, table: &Table, tally: Tally) -> Result<bool> {
+        let is_much = tally.rows + tally.deleted >= DIVIDED_ROWS || tally.bytes >= self.flush_bytes();
+        Ok(is_much
+            && self.spreads_widely(snapshot, table)
+            && tally.bytes > self.narrow_write_bytes(snapshot, table).await? as u64)
+    }
+
+    /// As many of them as this node should hold at once, and the version through which those are.
+    async fn oldest_commits(&self, wanted: Wanted, memory: &mut Reservation) -> Result<(Vec<Arc<Inlined>>, Version)> {
+        let (mut commits, mut through, mut bytes) = (Vec::new(), wanted.after, 0);
+        while through < wanted.through && bytes < 3 * self.flush_bytes() {
+            let page = self.0.catalog.inlined(Wanted { after: through, ..wanted }).await?;
             for (_, inlined) in page.commits {
-                reservation.resize(reservation.bytes() + 2 * inlined.memory_bytes());
-                tally = tally + inlined.tally();
+                memory.resize(memory.bytes() + 2 * inlined.memory_bytes());
+                bytes += inlined.tally().bytes;
                 commits.push(Arc::new(inlined));
             }
             through = page.through;
         }
-        let intent = catalog.begin_write().await?;
-        let written = self.write_out(snapshot, &definition, intent.id(), &commits, account).await?;
-        drop((commits, reservation));
-        gate::pass("flushed").await;
-        let flush = Change::Flush { table, after, through, tally };
-        self.commit(&intent, seen_at, vec![(definition, written)], vec![flush]).await.map(drop)
+        Ok((commits, through))
+    }
+
+    /// For `Errand::Flush`.
+    pub(crate) async fn flush_range(
+        &self,
+        snapshot: &Arc<Snapshot>,
+        table: &Table,
+        intent: IntentId,
+        mut wanted: Wanted,
+        account: &Account,
+    ) -> Result<Written> {
+        let mut written = Written::default();
+        while wanted.after < wanted.through {
+            let mut reservation = account.reservation();
+            let (commits, through) = self.oldest_commits(wanted, &mut reservation).await?;
+            written.merge(self.write_out(snapshot, table, intent, &commits, account).await?);
+            wanted.after = through;
+        }
+        Ok(written)
     }
 
     /// Writes files for what a transaction has kept, once that is too much for its commit's record.
@@ -156,7 +234,14 @@ impl Shards {
         intent: IntentId,
         kept: Vec<Arc<Inlined>>,
     ) -> Result<Written> {
-        self.have_written(Errand::Spill { table, intent, kept }, snapshot).await
+        let tally = tally_of(&kept);
+        if !self.is_worth_dividing(&snapshot, &table, tally).await? {
+            return self.have_written(Errand::Spill { table, intent, kept }, snapshot).await;
+        }
+        let (this, account) = (self.clone(), self.0.account.governor().account());
+        let write =
+            async move { checked(&table, this.spill_widely(&snapshot, &table, intent, &kept, &account).await?, tally) };
+        self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, write.boxed()).await
     }
 
     /// Turns what one statement has kept into narrow segments, before its rows are numbered.
@@ -197,7 +282,7 @@ impl Shards {
     async fn have_written(&self, errand: Errand, snapshot: Arc<Snapshot>) -> Result<Written> {
         let (this, account) = (self.clone(), self.0.account.governor().account());
         let write = async move { this.here_or_elsewhere(errand, &snapshot, &account).await };
-        match self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, Box::pin(write)).await? {
+        match self.unless_disk_hangs(timeouts::UNWELL_GIVES_UP_AFTER, write.boxed()).await? {
             Done::Spilled(written) => Ok(*written),
             _ => Err(other_answer()),
         }
@@ -212,7 +297,7 @@ impl Shards {
         commits: &[Arc<Inlined>],
         account: &Account,
     ) -> Result<Written> {
-        let tally = commits.iter().fold(Tally::default(), |sum, inlined| sum + inlined.tally());
+        let tally = tally_of(commits);
         let is_narrow = (1..=self.narrow_write_bytes(snapshot, table).await? as u64).contains(&tally.bytes);
         let (mut deleted, at_home) = (deletions_in(commits), is_narrow.then(|| narrow::at_home(table)));
         let mut load = Load::new(self, snapshot, at_home.as_ref().unwrap_or(table), intent, account);
@@ -232,11 +317,7 @@ impl Shards {
         }
         put_deletions(&mut load, deleted).await?;
         let written = load.finish().await?;
-        let written = if is_narrow { narrow::marked(written) } else { written };
-        if written.segments.iter().map(|it| it.net_rows()).sum::<i64>() != tally.rows as i64 - tally.deleted as i64 {
-            tracing::error!(table = table.name, "a flush would change the number of rows");
-            return Err(Error::internal("a flush does not add up"));
-        }
+        let written = checked(table, if is_narrow { narrow::marked(written) } else { written }, tally)?;
         Ok(Written { statistics: (statistics.rows() > 0).then_some(statistics), ..written })
     }
 
@@ -257,6 +338,18 @@ impl Shards {
             .ok()
             .map(|()| statistics)
     }
+}
+
+fn tally_of(commits: &[Arc<Inlined>]) -> Tally {
+    commits.iter().fold(Tally::default(), |sum, inlined| sum + inlined.tally())
+}
+
+fn checked(table: &Table, written: Written, tally: Tally) -> Result<Written> {
+    if written.segments.iter().map(|it| it.net_rows()).sum::<i64>() != tally.rows as i64 - tally.deleted as i64 {
+        tracing::error!(table = table.name, "a flush would change the number of rows");
+        return Err(Error::internal("a flush does not add up"));
+    }
+    Ok(written)
 }
 
 fn deletions_in(commits: &[Arc<Inlined>]) -> BTreeMap<RowId, KeyHash> {

@@ -48,6 +48,18 @@ impl Kept {
         self.tally
     }
 
+    /// The most that its rows take within one of 256 equal ranges of key hashes.
+    pub fn bytes_of_fullest_range(&self) -> usize {
+        let mut bytes = [0; 256];
+        for run in self.pieces.iter().flat_map(|piece| &piece.rows) {
+            bytes[(run.hash.get() >> 56) as usize] += run.plain_bytes();
+        }
+        for row in self.pieces.iter().flat_map(|piece| &piece.deleted) {
+            bytes[(row.hash.get() >> 56) as usize] += size_of_val(row);
+        }
+        bytes.into_iter().max().unwrap_or(0)
+    }
+
     /// Each of the table's columns, for all rows that were added, deleted since or not. Only those of its keys have values.
     pub fn key_columns(&self, table: &Table) -> Result<Vec<ArrayRef>> {
         let is_key = |at| table.properties.enforced_keys().any(|(_, key)| key.columns.contains(&at));

@@ -9,8 +9,12 @@ mod encoded;
 mod flush;
 mod kept;
 mod read;
+mod wide;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{
+    OnceLock,
+    atomic::{AtomicUsize, Ordering::Relaxed},
+};
 
 use catalog::Catalog;
 use memory::Account;
@@ -27,6 +31,9 @@ const RECENT_BYTES: usize = 48 << 20;
 pub(crate) struct Inlining {
     /// As `Policy::inline_bytes`.
     pub limit_bytes: AtomicUsize,
+    /// As `Policy::wide_shards`.
+    pub wide_shards: OnceLock<usize>,
+    pub crowded: flush::Crowded,
     decoded: decoded::DecodedCache,
 }
 
@@ -34,7 +41,8 @@ impl Inlining {
     pub fn new(catalog: &Catalog, account: &Account) -> Self {
         let pool_bytes = account.governor().pool_bytes();
         catalog.keep_inlined(RECENT_BYTES.min(pool_bytes / RECENT_ONE_IN));
-        Self { limit_bytes: AtomicUsize::new(0), decoded: decoded::DecodedCache::new(pool_bytes, account) }
+        let (limit_bytes, wide_shards, crowded) = Default::default();
+        Self { limit_bytes, wide_shards, crowded, decoded: decoded::DecodedCache::new(pool_bytes, account) }
     }
 }
 

@@ -98,6 +98,7 @@ async fn sweeps_without_a_rest_delete_no_listed_file_while_shards_are_split_move
                 bytes_per_second: 1 << 30,
                 scrub_every: never,
                 inline_bytes: 0,
+                wide_shards: None,
                 narrow_rows: None,
                 history: Duration::ZERO,
             },

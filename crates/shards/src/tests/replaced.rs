@@ -31,6 +31,7 @@ async fn a_file_that_only_an_open_snapshot_reads_is_fetched_again_if_it_is_missi
             bytes_per_second: 1 << 30,
             scrub_every,
             inline_bytes: 0,
+            wide_shards: None,
             narrow_rows: None,
             history: Duration::ZERO,
         };

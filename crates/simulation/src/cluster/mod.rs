@@ -42,6 +42,7 @@ const POLICY: Policy = Policy {
     bytes_per_second: 1 << 20,
     scrub_every: Duration::from_secs(60),
     inline_bytes: 0,
+    wide_shards: None,
     narrow_rows: None,
     history: Duration::from_secs(86_400),
 };
@@ -131,6 +132,11 @@ impl Cluster {
     /// Tables of up to so many rows are narrow.
     pub fn found_narrow(seed: u64, root: &Path, machines: usize, inline_bytes: usize, rows: u64) -> Self {
         Self::found_under(seed, root, machines, Policy { inline_bytes, narrow_rows: Some(rows), ..POLICY }, usize::MAX)
+    }
+
+    /// Commits of more than `inline_bytes` are inlined too, as on hundreds of nodes, and each node flushes a few shards.
+    pub fn found_wide(seed: u64, root: &Path, machines: usize, inline_bytes: usize) -> Self {
+        Self::found_under(seed, root, machines, Policy { inline_bytes, wide_shards: Some(8), ..POLICY }, usize::MAX)
     }
 
     fn found_under(seed: u64, root: &Path, machines: usize, policy: Policy, domains: usize) -> Self {
