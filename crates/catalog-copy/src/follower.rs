@@ -52,6 +52,8 @@ pub struct Follower {
     /// Held while a piece is written to the mirror's store.
     writing: tokio::sync::Mutex<()>,
     was_only_inlined: AtomicBool,
+    /// The version of the last update that brought more than inlined commits.
+    last_weighty: Mutex<Version>,
     /// When this node last made a small commit, or was sent one.
     last_small: Mutex<Option<Instant>>,
     offered: Mutex<Option<Offer>>,
@@ -75,6 +77,7 @@ impl Follower {
             got_piece: Notify::new(),
             writing: Default::default(),
             was_only_inlined: AtomicBool::new(false),
+            last_weighty: Mutex::default(),
             last_small: Mutex::default(),
             offered: Mutex::default(),
             got_offer: Notify::new(),
@@ -151,6 +154,9 @@ impl Follower {
             }
             let is_last = update.cursor.is_none();
             self.was_only_inlined.store(update.is_only_inlined(), Relaxed);
+            if !update.is_only_inlined() {
+                *self.last_weighty.lock() = update.version;
+            }
             if !self.mirror.lock().begin_without_store(&mut update) {
                 let (store, write) = self.mirror.lock().begin(&mut update);
                 let _writing = self.writing.lock().await;
@@ -201,6 +207,11 @@ impl Follower {
     /// How long news of the next version can wait, so that a stream of small commits travels in batches.
     pub fn rest(&self) -> Option<Duration> {
         self.was_only_inlined.load(Relaxed).then_some(STREAM_REST)
+    }
+
+    /// Whether all versions after this one have only inlined rows.
+    pub fn has_only_inlined_after(&self, version: Version) -> bool {
+        *self.last_weighty.lock() <= version
     }
 
     /// Waits until the piece that is being written, if any, is in the store.

@@ -13,6 +13,12 @@ use serde::{Deserialize, Serialize};
 const ROW_BYTES: u64 = 16;
 const DELETION_BYTES: u64 = 48;
 
+/// What the values of a run take on the heap beside themselves.
+const ALLOCATION_BYTES: usize = 32;
+
+/// Rows that shrink to less than one part in so many count as if they did not.
+const MOST_COMPRESSION: usize = 3;
+
 /// What one write does to one table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inlined {
@@ -97,6 +103,12 @@ impl Inlined {
         size_of::<Self>() + size_of_val(&self.rows[..]) + size_of_val(&self.deleted[..]) + values
     }
 
+    /// What the limit of a long commit goes by. It is the memory that it takes while its runs are compressed, since no
+    /// node decodes more than its own share.
+    pub fn weight_bytes(&self) -> usize {
+        (self.memory_bytes() + ALLOCATION_BYTES * self.rows.len()).max(self.tally().bytes as usize / MOST_COMPRESSION)
+    }
+
     /// The part with these key hashes, unless that is empty.
     pub fn part(&self, is_wanted: impl Fn(KeyHash) -> bool) -> Option<Self> {
         let rows = self.rows.iter().filter(|run| is_wanted(run.hash)).cloned().collect();
@@ -167,6 +179,13 @@ impl KeyHash {
     /// Both ends are included.
     pub fn is_within(self, (low, high): (u64, u64)) -> bool {
         (low..=high).contains(&self.get())
+    }
+}
+
+impl Tally {
+    /// The share of `bytes` that is for deletions.
+    pub fn deleted_bytes(self) -> u64 {
+        self.deleted * DELETION_BYTES
     }
 }
 

@@ -35,7 +35,17 @@ pub struct Limits {
     pub replace_voter_after: Duration,
 }
 
+/// From so many shards on, a table may have more than `Limits::unflushed_bytes`, in proportion, up to the second number.
+const SHARDS_FOR_UNFLUSHED: (u64, u64) = (512, 1792);
+
 impl Limits {
+    /// What takes the place of `unflushed_bytes` from cluster version 10 on. Deletions alone must stay within that,
+    /// since a scan holds all of its shards' at once.
+    pub fn unflushed_bytes_over(&self, shards: usize) -> u64 {
+        let (least, most) = SHARDS_FOR_UNFLUSHED;
+        self.unflushed_bytes * (shards as u64).clamp(least, most) / least
+    }
+
     pub const REAL: &Self = &Self {
         definitions: 20_000,
         definition_bytes: 256 << 20,

@@ -13,7 +13,7 @@ use openraft::{
     ChangeMembers, EmptyNode, EntryPayload, Membership, Precondition, ServerState, async_runtime::WatchReceiver,
 };
 use timeouts::DEAF_AFTER;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use transport::Channel;
 
 use crate::{
@@ -40,6 +40,14 @@ const COLLECTED_VERSIONS: u64 = 256;
 /// After telling the nodes of a version, the leader rests this long for each, so that a stream of small commits or of
 /// joins reaches a large cluster in batches. A node that needs a version sooner asks for it.
 const ANNOUNCE_REST: Duration = Duration::from_millis(1);
+
+/// While a few commits have only inlined rows, it rests this much longer for each node. Only their flush and the statements
+/// that read them wait for those, and a statement asks. Many commits would outgrow what the voters answer from memory.
+const INLINED_REST: Duration = Duration::from_millis(5);
+const FEW_COMMITS: u64 = 64;
+
+/// With fewer nodes, announcements cost the leader little.
+const MANY_LISTENERS: usize = 27;
 
 /// Calls in flight at once when the leader turns to many nodes.
 pub const CONCURRENT_CALLS: usize = 128;
@@ -225,14 +233,21 @@ impl Voter {
             };
             let listeners: Vec<_> = snapshot.members().iter().filter(listens).map(|member| member.id).collect();
             let rest = ANNOUNCE_REST * listeners.len() as u32;
+            let further_rest = (listeners.len() >= MANY_LISTENERS).then(|| INLINED_REST * listeners.len() as u32);
             let announce = |listener| async move {
                 if !timeout(ANNOUNCE_TIMEOUT, node.compare_with(listener)).await.unwrap_or(false) {
                     self.office.lock().judge.hear(node.id, Evidence::Failed(vec![listener]));
                 }
             };
             stream::iter(listeners).for_each_concurrent(CONCURRENT_CALLS, announce).await;
+            let (told, told_at) = (snapshot.version(), Instant::now());
             sleep(rest.max(node.follower.rest().unwrap_or_default())).await;
             let _ = changes.changed().await;
+            let is_due =
+                |latest: &Version| latest.0 > told.0 + FEW_COMMITS || !node.follower.has_only_inlined_after(told);
+            if let Some(further_rest) = further_rest {
+                let _ = timeout_at(told_at + rest + further_rest, changes.wait_for(is_due)).await;
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use catalog_copy::{Snapshot, protocol::Request};
 use catalog_state::{Inlined, LogEntry, Page, Wanted};
-use model::{Result, TableId, Version};
+use model::{ClusterVersion, Result, TableId, Version};
 
 use crate::{Catalog, Pin};
 
@@ -37,7 +37,12 @@ impl Catalog {
 
     /// How much a commit could have inlined at this snapshot.
     pub fn room_to_inline(&self, snapshot: &Snapshot, table: TableId) -> u64 {
-        self.node.limits.unflushed_bytes.saturating_sub(snapshot.unflushed(table).map_or(0, |it| it.tally.bytes))
+        let shards =
+            if snapshot.cluster_version() >= ClusterVersion::V10 { snapshot.shard_map().shards.len() } else { 0 };
+        self.node
+            .limits
+            .unflushed_bytes_over(shards)
+            .saturating_sub(snapshot.unflushed(table).map_or(0, |it| it.tally.bytes))
     }
 
     /// Keeps a version that something else, such as a bookmark, has kept so far.

@@ -13,11 +13,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{Run, tables_read};
 
-/// What such rows take for each byte that they count for, with the copies that the commit makes.
+/// What such rows take for each byte of their weight, with the copies that the commit makes.
 pub(crate) const COPIES: usize = 3;
 
 /// With them, the node's open transactions hold at most this share of its pool.
-const POOL_ONE_IN: usize = 4;
+const POOL_ONE_IN: usize = 3;
 
 /// A statement's rows are counted only once it has them all. So a node runs one such statement for each so much of its pool.
 const POOL_BYTES_PER_WRITE: usize = 128 << 20;
@@ -27,23 +27,24 @@ pub(crate) fn places(governor: &Governor) -> Arc<Semaphore> {
 }
 
 /// What the write that is running may keep.
-pub(crate) struct Allowance {
+pub(crate) struct LongWrite {
     pub bytes: usize,
     _place: OwnedSemaphorePermit,
 }
 
 impl Run {
-    pub(crate) fn allowance_for(&self, table: &Table) -> Option<Allowance> {
+    pub(crate) fn allow_long_write(&self, table: &Table) -> Option<LongWrite> {
         let (node, snapshot) = (&self.scope.node, &self.view.snapshot);
         let limit_bytes = node.shards.long_commit_bytes(snapshot, table).filter(|_| self.may_inline())?;
         // A transaction's own tables may be dropped again, or read at once.
         self.view.pin.snapshot().table_by_id(table.id)?;
-        let bytes_of = |it: &Change| if let Change::Inline { inlined, .. } = it { inlined.tally().bytes } else { 0 };
-        let kept_bytes = self.view.uncommitted.iter().map(bytes_of).sum::<u64>() as usize;
+        let bytes_of = |it: &Change| if let Change::Inline { inlined, .. } = it { inlined.weight_bytes() } else { 0 };
+        let kept_bytes = self.view.uncommitted.iter().map(bytes_of).sum::<usize>();
         let memory_bytes = (node.governor.pool_bytes() / POOL_ONE_IN).saturating_sub(node.uncommitted.used_bytes());
         let bytes = limit_bytes.saturating_sub(kept_bytes).min(memory_bytes / COPIES);
         let bytes = bytes.min(node.catalog.room_to_inline(snapshot, table.id) as usize);
-        Some(Allowance { bytes, _place: node.long_writes.clone().try_acquire_owned().ok()? })
+        node.shards.is_long(bytes).then_some(())?;
+        Some(LongWrite { bytes, _place: node.long_writes.clone().try_acquire_owned().ok()? })
     }
 }
 

@@ -47,7 +47,7 @@ pub struct Run {
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
-    pub(crate) allowance: Option<crate::long_commits::Allowance>,
+    pub(crate) long_write: Option<crate::long_commits::LongWrite>,
     pub(crate) keeper: crate::kept::Keeper,
 }
 
@@ -83,7 +83,7 @@ impl Run {
             later_pin: None,
             stragglers_avoided: 0,
             narrow: Default::default(),
-            allowance: None,
+            long_write: None,
             keeper: Default::default(),
         }
     }
@@ -128,8 +128,8 @@ impl Run {
                 .with_hint("Start a node that is lost, or add one."));
         }
         self.allow_narrow_write(&table).await?;
-        self.allowance = None;
-        self.allowance = self.allowance_for(&table);
+        self.long_write = None;
+        self.long_write = self.allow_long_write(&table);
         let mut written = self.write_here(&query, &table, &mut input).await?;
         if written.is_none() && input.is_none() && self.makes_few_rows_alone(&query, &table)? {
             input = Some(self.turn_into_input(&mut query).boxed().await?);
@@ -139,7 +139,7 @@ impl Run {
             Some(written) => written,
             None => Box::pin(self.write_by_plan(query, table.clone(), input)).await?,
         };
-        self.allowance = None;
+        self.long_write = None;
         self.end_narrow_write(table, written).await
     }
 

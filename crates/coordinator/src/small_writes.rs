@@ -30,11 +30,11 @@ impl Run {
         table: &Table,
         input: &mut Option<Batches>,
     ) -> Result<Option<Written>> {
-        let allowed_bytes = self.keepable_bytes();
         let Some(intent) = self.view.intent.filter(|_| self.may_compute_here()) else { return Ok(None) };
+        let allowance = self.scope.node.shards.allowance(&self.view.snapshot, table, self.keepable_bytes(), 1);
         let mut sent = Vec::new();
         if let Some(rows) = input.take() {
-            match shards::gather(rows, allowed_bytes).await? {
+            match shards::gather(rows, allowance.bytes).await? {
                 Ok(batches) => (*input, sent) = (Some(stream::iter(batches.clone()).map(Ok).boxed()), batches),
                 Err(rows) => {
                     *input = Some(rows);
@@ -43,7 +43,7 @@ impl Run {
             }
         }
         let Some(rows) = compute(query, &sent)? else { return Ok(None) };
-        let written = shards::keep(table, intent, &rows, allowed_bytes)?;
+        let written = shards::keep(table, intent, &rows, allowance)?;
         if written.is_some() {
             (self.totals.attempts, self.totals.nodes) = (self.totals.attempts + 1, self.totals.nodes.max(1));
             self.scope.tracker.set_totals(self.totals);
@@ -62,7 +62,7 @@ impl Run {
 
     /// How much a write may bring to this node, for the commit's record or for a narrow segment.
     pub(crate) fn keepable_bytes(&self) -> usize {
-        self.inline_bytes().max(self.narrow.write_bytes).max(self.allowance.as_ref().map_or(0, |it| it.bytes))
+        self.inline_bytes().max(self.narrow.write_bytes).max(self.long_write.as_ref().map_or(0, |it| it.bytes))
     }
 
     /// How much of its rows and deletions the statement may keep instead of writing files.

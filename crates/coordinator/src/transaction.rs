@@ -186,6 +186,10 @@ impl Transaction {
         self.writes.iter().map(|(_, written)| written.kept.tally().bytes as usize).sum()
     }
 
+    fn weight_bytes(&self) -> usize {
+        self.writes.iter().map(|(_, written)| written.kept.weight_bytes()).sum()
+    }
+
     /// Whether it keeps more than a small commit may.
     pub(crate) fn keeps_much(&self, node: &Coordinator) -> bool {
         self.kept_bytes() > node.shards.inline_limit_bytes()
@@ -196,7 +200,7 @@ impl Transaction {
         let Some(snapshot) = self.pinned().cloned() else { return Ok(()) };
         let long_limit = |table: &Table| node.shards.long_commit_bytes(&snapshot, table);
         let limits = self.writes.iter().filter_map(|(table, _)| long_limit(table));
-        let is_too_much = limits.min().is_none_or(|limit_bytes| self.kept_bytes() > limit_bytes);
+        let is_too_much = limits.min().is_none_or(|limit_bytes| self.weight_bytes() > limit_bytes);
         let others = self.writes.iter().filter(|(table, _)| long_limit(table).is_none());
         let others_bytes: u64 = others.map(|(_, written)| written.kept.tally().bytes).sum();
         let are_others_too_much = others_bytes > node.shards.inline_limit_bytes() as u64;
@@ -399,9 +403,9 @@ impl Transaction {
         self.spilled.dedup_by(|one, other| one.ptr_eq(other));
         let in_savepoints: usize = self.spilled.iter().filter_map(Weak::upgrade).map(|it| it.memory_bytes()).sum();
         // Small writes pass their limit by one statement at most.
-        let long_bytes = self.kept_bytes().saturating_sub(2 * node.shards.inline_limit_bytes());
-        let kept_bytes =
-            KEPT_COPIES * (self.kept_bytes() - long_bytes) + crate::long_commits::COPIES * long_bytes + in_savepoints;
+        let small_bytes = self.kept_bytes().min(2 * node.shards.inline_limit_bytes());
+        let long_bytes = if self.kept_bytes() > small_bytes { self.weight_bytes() } else { 0 };
+        let kept_bytes = (KEPT_COPIES * small_bytes).max(crate::long_commits::COPIES * long_bytes) + in_savepoints;
         let memory = self.memory.get_or_insert_with(|| node.uncommitted.reservation());
         reserve_for(memory, self.writes.iter().flat_map(|(_, written)| &written.segments), kept_bytes)?;
         self.count_statistics(&node.uncommitted_statistics, node.uncommitted.used_bytes());

@@ -109,10 +109,17 @@ fn into_sink(
         Sink::Answer => keep_answer(run, pipelines.answer(plan)?).boxed(),
         Sink::Hold(hold) => fill(Holder::new(run, hold, &plan.columns)?, pipelines.fragment(plan)?).boxed(),
         Sink::Write => {
-            let inline_bytes = inline_bytes / job.nodes.resolve(&participant.assignment).len();
+            let nodes = job.nodes.resolve(&participant.assignment).len();
             let origin = client_rows::table_columns(job, &participant).map_or(Origin::Query, |_| Origin::Client);
             fill(
-                Write { participant, inline_bytes, must_inline: plan.has_fetch(), origin, columns: plan.columns.len() },
+                Write {
+                    participant,
+                    inline_bytes,
+                    nodes,
+                    must_inline: plan.has_fetch(),
+                    origin,
+                    columns: plan.columns.len(),
+                },
                 pipelines.fragment_in_any_form(plan)?,
             )
             .boxed()

@@ -53,8 +53,10 @@ pub async fn fill(sink: impl Sink, streams: Vec<Batches>) -> Result<Report> {
 /// Turns rows into segments of the attempt's target table.
 pub struct Write {
     pub participant: Arc<Participant>,
-    /// If this node's rows are no more than this, they go to the coordinator in its report instead.
+    /// If this node's rows are no more than its share of this, they go to the coordinator in its report instead.
     pub inline_bytes: usize,
+    /// How many share that.
+    pub nodes: usize,
     /// A point plan has not brought its rows to their owners, which alone can make their files.
     pub must_inline: bool,
     pub origin: shards::Origin,
@@ -81,8 +83,9 @@ impl Sink for Write {
             let written = node.shards.write_with_ids(snapshot, table, *intent, rows, account).await?;
             return Ok(Report { written, ..Report::default() });
         }
-        let rows = match shards::gather(rows, self.inline_bytes).await? {
-            Ok(few) => match shards::keep(table, *intent, &few, self.inline_bytes)? {
+        let allowance = node.shards.allowance(snapshot, table, self.inline_bytes, self.nodes);
+        let rows = match shards::gather(rows, allowance.bytes).await? {
+            Ok(few) => match shards::keep(table, *intent, &few, allowance)? {
                 Some(written) => return Ok(Report { written, ..Report::default() }),
                 None => stream::iter(few).map(Ok).boxed(),
             },

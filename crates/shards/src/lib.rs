@@ -65,7 +65,7 @@ mod writers;
 pub use changes::only_own_rows;
 pub use commit::KeyChecker;
 pub use gate::{hold_steps, pass as pass_gate};
-pub use inlined::{Kept, gather, keep};
+pub use inlined::{Allowance, Kept, gather, keep};
 pub use node::Shards;
 pub use running::Origin;
 pub use storage::{Groups, ScanRequest, without_bounds};

@@ -85,15 +85,21 @@ pub(super) fn add(
     let earlier = draft.objects.over(rows, NEWEST).unflushed(table)?;
     let earlier = earlier.unwrap_or(Unflushed { after: Version(version.0 - 1), ..Unflushed::default() });
     let unflushed = Unflushed { written: version, tally: earlier.tally + tally, ..earlier };
+    let is_v10 = draft.cluster_version(base) >= Some(&ClusterVersion::V10);
+    let fits = |limits: &Limits| {
+        unflushed.tally.bytes <= limits.unflushed_bytes
+            || is_v10
+                && unflushed.tally.deleted_bytes() <= limits.unflushed_bytes
+                && unflushed.tally.bytes <= limits.unflushed_bytes_over(draft.shards(base).count())
+    };
     if let Some(limits) = limits
-        && (unflushed.tally.bytes > limits.unflushed_bytes || stored_bytes(rows)? + added_bytes > limits.inlined_bytes)
+        && (!fits(limits) || stored_bytes(rows)? + added_bytes > limits.inlined_bytes)
     {
         return Err(Error::new(SqlState::TOO_MUCH_INLINED, "the catalog has no room for more inlined rows").into());
     }
-    let may_be_divided = draft.cluster_version(base) >= Some(&ClusterVersion::V10);
     match draft.inlined.added.get_mut(&table) {
         None => drop(draft.inlined.added.insert(table, inlined)),
-        Some(earlier) if may_be_divided => Arc::make_mut(earlier).append(Arc::unwrap_or_clone(inlined)),
+        Some(earlier) if is_v10 => Arc::make_mut(earlier).append(Arc::unwrap_or_clone(inlined)),
         Some(_) => return Err(Error::internal("a commit inlines rows of one table twice").into()),
     }
     draft.objects.put(ObjectKey::Unflushed(table), Object::Unflushed(unflushed));

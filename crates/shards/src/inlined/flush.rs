@@ -56,6 +56,10 @@ const NEXT_REPLICA_AFTER: Duration = Duration::from_secs(10);
 const REST: Duration = Duration::from_millis(250);
 const REST_PER_TABLE: Duration = Duration::from_millis(1);
 
+/// A node that makes files holds this many times `flush_bytes` at once. Every further turn leaves more files in each shard of its range.
+const FLUSHES_AT_ONCE: u64 = 3;
+const FLUSHES_IN_RANGE: u64 = 6;
+
 /// Fewer rows and deletions make few enough files for one node.
 const DIVIDED_ROWS: u64 = 64;
 
@@ -173,7 +177,7 @@ impl Shards {
             (intent, checked(&definition, files, tally)?)
         } else {
             let mut reservation = account.reservation();
-            let (commits, through) = self.oldest_commits(wanted, &mut reservation).await?;
+            let (commits, through) = self.oldest_commits(wanted, FLUSHES_AT_ONCE, &mut reservation).await?;
             (written, tally) = (through, tally_of(&commits));
             let intent = catalog.begin_write().await?;
             let files = self.write_out(snapshot, &definition, intent.id(), &commits, account).await?;
@@ -192,10 +196,15 @@ impl Shards {
             && tally.bytes > self.narrow_write_bytes(snapshot, table).await? as u64)
     }
 
-    /// As many of them as this node should hold at once, and the version through which those are.
-    async fn oldest_commits(&self, wanted: Wanted, memory: &mut Reservation) -> Result<(Vec<Arc<Inlined>>, Version)> {
+    /// As many of them as make so many `flushes` due, and the version through which those are.
+    async fn oldest_commits(
+        &self,
+        wanted: Wanted,
+        flushes: u64,
+        memory: &mut Reservation,
+    ) -> Result<(Vec<Arc<Inlined>>, Version)> {
         let (mut commits, mut through, mut bytes) = (Vec::new(), wanted.after, 0);
-        while through < wanted.through && bytes < 3 * self.flush_bytes() {
+        while through < wanted.through && bytes < flushes * self.flush_bytes() {
             let page = self.0.catalog.inlined(Wanted { after: through, ..wanted }).await?;
             for (_, inlined) in page.commits {
                 memory.resize(memory.bytes() + 2 * inlined.memory_bytes());
@@ -219,7 +228,7 @@ impl Shards {
         let mut written = Written::default();
         while wanted.after < wanted.through {
             let mut reservation = account.reservation();
-            let (commits, through) = self.oldest_commits(wanted, &mut reservation).await?;
+            let (commits, through) = self.oldest_commits(wanted, FLUSHES_IN_RANGE, &mut reservation).await?;
             written.merge(self.write_out(snapshot, table, intent, &commits, account).await?);
             wanted.after = through;
         }

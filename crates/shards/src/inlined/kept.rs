@@ -28,6 +28,14 @@ const LARGER_IN_MEMORY: usize = 4;
 /// The batches that are gathered may keep this much alive, as slices of larger ones do.
 const GATHERED_BYTES: usize = 4 << 20;
 
+/// How much one node may keep of one write.
+#[derive(Clone, Copy)]
+pub struct Allowance {
+    pub bytes: usize,
+    /// Whether that is as `Inlined::weight_bytes` counts, and not as `Tally::bytes`.
+    pub(super) is_by_weight: bool,
+}
+
 /// Of one table. Statements and savepoints share its pieces.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Kept {
@@ -46,6 +54,10 @@ impl Kept {
 
     pub fn tally(&self) -> Tally {
         self.tally
+    }
+
+    pub fn weight_bytes(&self) -> usize {
+        self.pieces.iter().map(|piece| piece.weight_bytes()).sum()
     }
 
     /// The most that its rows take within one of 256 equal ranges of key hashes.
@@ -111,7 +123,7 @@ pub async fn gather(mut input: Batches, allowed_bytes: usize) -> Result<Result<V
 }
 
 /// As `Shards::write`, but with no file. None if the rows and deletions exceed the allowance.
-pub fn keep(table: &Table, intent: IntentId, batches: &[RecordBatch], allowed_bytes: usize) -> Result<Option<Written>> {
+pub fn keep(table: &Table, intent: IntentId, batches: &[RecordBatch], allowance: Allowance) -> Result<Option<Written>> {
     let mut inlined = Inlined { table: table.id, write: intent.0, ..Inlined::default() };
     for batch in batches {
         let (rows, vector) = split_changes(table, &flatten_batch(batch.clone()))?;
@@ -130,7 +142,8 @@ pub fn keep(table: &Table, intent: IntentId, batches: &[RecordBatch], allowed_by
             unencoded.by_ref().take(run.len()).for_each(|row| encoder.encode(row, &mut values));
             inlined.rows.push(new_run(KeyHash::new(run[0]), run.len(), columns, &values));
         }
-        if inlined.tally().bytes > allowed_bytes as u64 {
+        let bytes = if allowance.is_by_weight { inlined.weight_bytes() } else { inlined.tally().bytes as usize };
+        if bytes > allowance.bytes {
             return Ok(None);
         }
     }

@@ -19,7 +19,7 @@ use std::sync::{
 use catalog::Catalog;
 use memory::Account;
 
-pub use kept::{Kept, gather, keep};
+pub use kept::{Allowance, Kept, gather, keep};
 pub(crate) use read::hashes_of;
 
 use crate::Shards;

@@ -10,7 +10,7 @@ use model::{ClusterVersion, Distribution, Result, Table};
 use transport::Service;
 
 use crate::{
-    Shards, Written,
+    Allowance, Shards, Written,
     errand::{Done, Errand, other_answer},
     transfer::Request,
 };
@@ -20,11 +20,15 @@ const COMMIT_BYTES_PER_SHARD: usize = 8 << 10;
 
 /// A commit passes through the memory of its coordinator, and twice through that of each voter.
 const MOST_COMMIT_BYTES: usize = 6 << 20;
-const COMMIT_POOL_ONE_IN: usize = 12;
+const COMMIT_POOL_ONE_IN: usize = 10;
+
+/// Rows of a single number weigh so many times what they count for in a small commit.
+const MOST_WEIGHT_PER_BYTE: usize = 4;
 
 /// A node keeps this for each of its replicas. The most leaves room for the commits that come during the flush.
-const FLUSH_BYTES_PER_SHARD: u64 = 16 << 10;
-const MOST_FLUSH_BYTES: u64 = 12 << 20;
+const FLUSH_BYTES_PER_SHARD: u64 = 24 << 10;
+const MOST_FLUSH_BYTES: u64 = 40 << 20;
+const MOST_DELETED_BYTES: u64 = 12 << 20;
 
 /// A flush waits this much longer for each shard that it may leave files in.
 const WAIT_PER_SHARD: Duration = Duration::from_millis(150);
@@ -58,7 +62,7 @@ impl Shards {
         self.is_wide(snapshot) && table.distribution != Distribution::Replicated
     }
 
-    /// How much a commit that writes to this table may inline in all, if that is more than `inline_limit_bytes`.
+    /// How much a commit that writes to this table may inline in all, as `Inlined::weight_bytes`, unless it has to be small.
     pub fn long_commit_bytes(&self, snapshot: &Snapshot, table: &Table) -> Option<usize> {
         // The check of a key or a partition reads the new rows, and would send all of them to every node.
         let is_checked = table.properties.enforced_keys().next().is_some() || table.properties.partitioned.is_some();
@@ -67,11 +71,23 @@ impl Shards {
         }
         let bytes = MOST_COMMIT_BYTES.min(COMMIT_BYTES_PER_SHARD * snapshot.shard_map().shards.len());
         let bytes = bytes.min(self.0.account.governor().pool_bytes() / COMMIT_POOL_ONE_IN);
-        (1..bytes).contains(&self.inline_limit_bytes()).then_some(bytes)
+        self.is_long(bytes).then_some(bytes)
+    }
+
+    /// Whether an allowance of this weight takes all that a small commit would.
+    pub fn is_long(&self, bytes: usize) -> bool {
+        (1..=bytes / MOST_WEIGHT_PER_BYTE).contains(&self.inline_limit_bytes())
+    }
+
+    /// The allowance of each of so many nodes, if a write may keep `bytes` in all.
+    pub fn allowance(&self, snapshot: &Snapshot, table: &Table, bytes: usize, nodes: usize) -> Allowance {
+        let is_by_weight = self.is_long(bytes) && self.long_commit_bytes(snapshot, table).is_some();
+        Allowance { bytes: bytes / nodes, is_by_weight }
     }
 
     pub(super) fn patience(&self, latest: &Snapshot, table: &Table, unflushed: Unflushed) -> Patience {
-        if !self.spreads_widely(latest, table) || self.is_small(latest, table) {
+        let has_many_deletions = unflushed.tally.deleted_bytes() >= MOST_DELETED_BYTES;
+        if !self.spreads_widely(latest, table) || self.is_small(latest, table) || has_many_deletions {
             return Patience::default();
         }
         let (shards, changed) =
