@@ -25,8 +25,8 @@ async fn segments(client: &Client) -> u64 {
 #[tokio::test]
 async fn corrections_write_no_file_until_one_flush_for_all_and_outlive_every_process() {
     let (cluster, client) = with_large_table().await;
-    for first in (0..8).map(|round| 1 + 1000 * round) {
-        client.run(&format!("UPDATE t SET v = 1 WHERE k >= {first} AND k < {first} + 1000")).await;
+    for first in (0..16).map(|round| 1 + 500 * round) {
+        client.run(&format!("UPDATE t SET v = 1 WHERE k >= {first} AND k < {first} + 500")).await;
     }
     assert_eq!(segments(&client).await, SHARDS);
     cluster.kill(1..=4).await;
@@ -46,15 +46,15 @@ async fn corrections_write_no_file_until_one_flush_for_all_and_outlive_every_pro
 #[tokio::test]
 async fn a_transaction_makes_files_of_many_rows_before_it_reads_them_and_a_savepoint_outlives_that() {
     let (_cluster, client) = with_large_table().await;
-    let update = "BEGIN; UPDATE t SET v = 1 WHERE k <= 1000; SAVEPOINT s";
+    let update = "BEGIN; UPDATE t SET v = 1 WHERE k <= 500; SAVEPOINT s";
     client.run(update).await;
-    assert_eq!(client.row(TOTALS).await, "100000|5000050000|1000");
+    assert_eq!(client.row(TOTALS).await, "100000|5000050000|500");
     client.run("COMMIT").await;
     assert_eq!(segments(&client).await, 3 * SHARDS);
 
     client.run(&update.replace("v = 1", "v = 2")).await;
     client.run("DELETE FROM t WHERE v = 2; ROLLBACK TO s; COMMIT").await;
-    assert_eq!(client.row(TOTALS).await, "100000|5000050000|2000");
+    assert_eq!(client.row(TOTALS).await, "100000|5000050000|1000");
 }
 
 #[tokio::test]
@@ -63,7 +63,7 @@ async fn many_rows_of_one_key_or_with_a_unique_key_go_to_files() {
     client.copy("COPY t FROM STDIN", "7\t1\n".repeat(2000)).await.unwrap();
     assert_eq!(segments(&client).await, SHARDS + 1);
     client.run("CREATE TABLE u (k int PRIMARY KEY)").await;
-    client.run("INSERT INTO u SELECT k FROM generate_series(1, 2000) k").await;
+    client.run("INSERT INTO u SELECT k FROM generate_series(1, 500) k").await;
     assert_eq!(client.row("SELECT segments FROM shardline.tables WHERE name = 'u'").await, SHARDS.to_string());
 }
 
