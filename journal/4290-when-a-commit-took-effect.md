@@ -26,6 +26,10 @@ Three cases needed more:
 
 A delay is measured when the commit is applied, and again by the steady clock when it is reported. The lesser counts, so that neither a follower's wrong clock nor a jump can put a day in doubt.
 
+## A wrong guess
+
+The first tests stalled an `INSERT`, and passed even the case that is left open below. An `INSERT` commits its statistics before it answers, and that commit carried the report. So neither the entry of its own nor the follower was tested. They now stall a `DELETE`.
+
 ## The cost
 
 About five bytes in each commit's entry, and for a commit that was missed some twenty bytes and one row for each table.

@@ -16,7 +16,7 @@ No rule on the catalog both finds all of these and adds no false stop. Comparing
 ## Recoveries and backups beside clones that borrow rows
 
 Not reproduced. On nine nodes, three chains of clones were made of tables with fresh small inserts, updates and deletes, and their sources were then truncated or dropped.
-A full and an incremental backup restored the same counts and sums. After all five voters were destroyed, `recover` gave them too, at once and 25 seconds later, and `UNDROP` worked. It ran twice.
+A full and an incremental backup restored the same counts and sums. After all five voters were destroyed, `recover` gave them too, at once and 25 seconds later, and `UNDROP` worked.
 
 ## Two leaks that were not tried
 

@@ -1,6 +1,6 @@
 # lastval gave the value of another sequence
 
-**How it showed.** After `INSERT INTO t (x) VALUES (nextval('s'))`, with a serial column before `x`, it gave the serial's value and PostgreSQL that of `s`. Seven of sixteen statements differed, two of them in the rows that they wrote.
+**How it showed.** After `INSERT INTO t (x) VALUES (nextval('s'))`, with a serial column before `x`, it gave the serial's value and PostgreSQL that of `s`. Eight of fifteen statements differed, two of them in the rows that they wrote.
 
 **Found by** following a lead of [the earlier tests](../3900-where-the-bugs-of-0-10-stand.md).
 

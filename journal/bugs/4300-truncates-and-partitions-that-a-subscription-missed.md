@@ -6,7 +6,7 @@
 
 **Cause.** In the catalog, the first is just like a `TRUNCATE` of the root, which is sent. The second was checked only if the last look had already seen the writing transaction.
 
-**Fix.** A `TRUNCATE` that only the catalog or only the stream has shown is noted in the baseline until the other shows it too. Later transactions are held back meanwhile. If the stream passes the end of the log of that moment without it, the subscription stops, unless older rows show that the files were only copied. So the usual `TRUNCATE` of a root reads no row of the source. Two between the same two looks count as one.
+**Fix.** A `TRUNCATE` that only the catalog or only the stream has shown is noted in the baseline until the other shows it too. Later transactions are held back meanwhile. If the stream passes the end of the log of that moment without it, the subscription stops, unless older rows show that the files were only copied. So the usual `TRUNCATE` of a root reads no row of the source. Two between the same two looks count as one. We first passed over partitions with a count of 0 rows, as after `VACUUM FULL`, and so missed a reload that left one empty and ended with `ANALYZE`. Now all must have their files from one transaction.
 
 Partitions that were written to are remembered until a look has seen their transaction.
 

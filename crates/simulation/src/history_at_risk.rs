@@ -308,30 +308,32 @@ fn no_deleted_row_is_read_as_of_now_after_all_clocks_were_set_back() {
     });
 }
 
-/// With the times before, during and after an INSERT that waits for the disks of the followers.
-fn after_a_stalled_commit(seed: u64, root: &Path) -> (Cluster, [String; 3]) {
+/// With the times before and during a DELETE that waits for the disks of the followers. An INSERT is followed by a
+/// commit of its statistics.
+fn after_a_stalled_commit(seed: u64, root: &Path) -> (Cluster, [String; 2]) {
     let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
-    cluster.execute(1, "CREATE TABLE t AS SELECT 1 AS k").unwrap();
-    let look = |cluster: &mut Cluster| match &cluster.execute(1, "SELECT now()::text, count(*) FROM t").unwrap()[0][..]
-    {
-        [Value::Text(time), Value::Int(count)] => (time.clone(), *count),
-        seen => panic!("{seen:?}"),
-    };
+    cluster.execute(1, "CREATE TABLE t AS SELECT generate_series(1, 3) AS k").unwrap();
     // The leader records long waits twice a second.
     cluster.run_for(Duration::from_millis(130 * seed));
-    let before = look(&mut cluster);
+    let before = look(&mut cluster, 3);
     cluster.holds_commits.send_replace(true);
-    let reply = cluster.submit(1, "BEGIN; INSERT INTO t VALUES (2); COMMIT");
+    let reply = cluster.submit(1, "BEGIN; DELETE FROM t WHERE k = 3; COMMIT");
     cluster.run_for(Duration::from_secs(1));
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
     cluster.holds_commits.send_replace(false);
     cluster.run_for(Duration::from_millis(120));
-    let during = look(&mut cluster);
+    let during = look(&mut cluster, 3);
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
     cluster.await_reply(&reply).unwrap();
-    let after = look(&mut cluster);
-    assert_eq!([before.1, during.1, after.1], [1, 1, 2]);
-    (cluster, [before.0, during.0, after.0])
+    (cluster, [before, during])
+}
+
+/// The time of a query that finds so many rows.
+fn look(cluster: &mut Cluster, rows: i64) -> String {
+    match &cluster.execute(1, "SELECT now()::text, count(*) FROM t").unwrap()[0][..] {
+        [Value::Text(time), count] if *count == Value::Int(rows) => time.clone(),
+        seen => panic!("{seen:?}"),
+    }
 }
 
 fn count_as_of(cluster: &mut Cluster, time: &str) -> std::result::Result<Value, SqlState> {
@@ -349,10 +351,11 @@ fn restart(cluster: &mut Cluster, machines: &[usize]) {
 #[test]
 fn a_commit_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_took_effect() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
-        let (mut cluster, times) = after_a_stalled_commit(seed, root);
+        let (mut cluster, [before, during]) = after_a_stalled_commit(seed, root);
+        let times = [before, during, look(&mut cluster, 2)];
         let check = |cluster: &mut Cluster| {
             let counts = times.each_ref().map(|time| count_as_of(cluster, time));
-            assert_eq!(counts, [Ok(Value::Int(1)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(2))]);
+            assert_eq!(counts, [Ok(Value::Int(3)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(2))]);
         };
         check(&mut cluster);
         // The delay reaches the log with the next commit, or else by itself.
@@ -373,7 +376,7 @@ fn a_commit_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_t
 #[test]
 fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
     Runner::new(0..3).expect_no_failure(|seed, root| {
-        let (mut cluster, [_, during, _]) = after_a_stalled_commit(seed, root);
+        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root);
         restart(&mut cluster, &[1]);
         assert_eq!(count_as_of(&mut cluster, &during), Err(SqlState::NOT_IN_PREREQUISITE_STATE));
     });
@@ -382,9 +385,21 @@ fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
 #[test]
 fn a_wait_for_the_voters_disks_outlasts_a_restart_of_all_just_after_it() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
-        let (mut cluster, [_, during, _]) = after_a_stalled_commit(seed, root);
+        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root);
         restart(&mut cluster, &[1, 2, 3]);
         let held = count_as_of(&mut cluster, &during) != Ok(Value::Int(2));
         known_bug::may_show("AS OF shows no commit that was still under way", held);
+    });
+}
+
+#[test]
+fn a_restart_leaves_no_doubt_about_a_commit_that_nothing_has_followed() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
+        cluster.execute(1, "CREATE TABLE t AS SELECT generate_series(1, 3) AS k").unwrap();
+        cluster.execute(1, "DELETE FROM t WHERE k = 3").unwrap();
+        let time = look(&mut cluster, 2);
+        restart(&mut cluster, &[1, 2, 3]);
+        assert_eq!(count_as_of(&mut cluster, &time), Ok(Value::Int(2)));
     });
 }
