@@ -228,7 +228,8 @@ impl Line {
         if !is_free && !has_further && !has_spare && !only_writes_run {
             return None;
         }
-        let is_full = holders.iter().filter(|it| it.value.gives_way).count() >= self.giving_tickets;
+        let giving = PerGroup::sum(holders.iter().filter(|it| it.value.gives_way).map(|it| (it.value.room, 1)));
+        let is_full = giving.of(Some(giving.emptiest())) >= self.giving_tickets;
         let has_ticket = |it: &Entry| {
             let own = self.tickets.held_by(&it.key);
             let is_query = !it.value.gives_way && !it.value.room.is_background();

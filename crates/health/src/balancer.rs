@@ -22,6 +22,10 @@ const LATEST_WEIGHT: f32 = 0.4;
 /// overshoot.
 const GAIN: f32 = 0.3;
 
+/// All shares together are at most the work of one in so many machines, or of two. Work that cannot move, such as a long
+/// write, may keep many machines full, and each node that a replica group does without costs it four others.
+const SHED_ONE_IN: usize = 8;
+
 /// A smaller share is not worth telling.
 const LEAST_SHARE: f32 = 0.04;
 
@@ -106,6 +110,9 @@ impl Balancer {
         for (_, machine) in self.machines.iter_mut().filter(|(host, _)| measured.contains(host)) {
             machine.shed = (machine.shed + GAIN * (machine.busy.unwrap_or(target) - target)).clamp(0.0, 1.0);
         }
+        let most = (self.machines.len() / SHED_ONE_IN).max(2) as f32;
+        let excess = self.machines.values().map(|machine| machine.shed).sum::<f32>() / most;
+        self.machines.values_mut().for_each(|machine| machine.shed /= excess.max(1.0));
     }
 
     /// Of all machines, or of none while none is to shed anything.
@@ -198,6 +205,13 @@ mod tests {
         for (statements, queries, other_work) in [(10, 0.2, 0.3), (10, 1.3, 0.35), (10, 0.8, 0.05), (0, 0.1, 1.0)] {
             assert_eq!(Fleet::default().run(100, statements, queries, &[other_work]), [0; 100]);
         }
+    }
+
+    #[test]
+    fn many_machines_that_stay_full_shed_little_each() {
+        let mut fleet = Fleet::default();
+        fleet.run(100, 10, 0.3, &[1.0; 8]);
+        assert_eq!(fleet.shed()[..9], [25, 25, 25, 25, 25, 25, 25, 25, 0]);
     }
 
     #[test]

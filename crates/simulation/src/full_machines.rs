@@ -96,3 +96,29 @@ fn joins_are_exact_while_machines_fill_and_nodes_die() {
         }
     });
 }
+
+#[test]
+fn short_queries_in_replica_groups_get_the_tickets_of_all_three() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 27);
+        let voters = cluster.machines_with_ids(&cluster.voters_known_to(1));
+        let readers = Vec::from_iter((3..=27).filter(|machine| !voters.contains(machine)));
+        let table = |name| format!("CREATE TABLE {name} AS SELECT n FROM generate_series(1, 3000) n");
+        cluster.execute(1, &format!("{}; {}; ANALYZE", table("t1"), table("t2"))).unwrap();
+        let [in_groups, on_all_nodes] = [(1, "point_lookups"), (2, "point_lookups, replica_groups")].map(|(client, without)| {
+            let text = format!("SET shardline.reuse = off; SET shardline.without = '{without}'; SELECT max(n) FROM t{client}");
+            // Queries wait for these nodes, for less time than it takes to blame them.
+            readers.iter().for_each(|&machine| cluster.set_paused(machine, true));
+            let replies = [(); 150].map(|()| cluster.submit(client, &text));
+            cluster.run_for(Duration::from_millis(2300));
+            readers.iter().for_each(|&machine| cluster.set_paused(machine, false));
+            replies.iter().for_each(|reply| assert_eq!(cluster.await_reply(reply).unwrap(), [[Value::Int(3000)]]));
+            cluster.run_for(Duration::from_secs(5));
+            let admitted = format!(
+                "SELECT 1 FROM shardline.queries WHERE node = 'n{client}' AND query LIKE 'SELECT max%' AND queued_seconds < 2.2"
+            );
+            cluster.execute(client, &admitted).unwrap().len()
+        });
+        assert!(on_all_nodes > 0 && in_groups >= 2 * on_all_nodes, "{in_groups} in groups, {on_all_nodes} on all nodes");
+    });
+}

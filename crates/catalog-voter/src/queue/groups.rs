@@ -77,6 +77,22 @@ mod tests {
     }
 
     #[test]
+    fn each_group_has_its_own_short_tickets_and_a_statement_on_all_nodes_is_not_passed() {
+        let mut queue = queue();
+        let short = |queue: &mut Queue, room| queue.claim(Claim { room, ..Claim::new("ann", Class::Short, true) });
+        let in_group = Room::InGroup { group: 1, percent: 0 };
+        let mut burst = Vec::from([(); 12].map(|()| short(&mut queue, in_group)));
+        assert_eq!(words(&burst), [1, 0, 2].map(Word::GrantedIn).repeat(4));
+        let waiting = [Room::Percent(0), in_group].map(|room| short(&mut queue, room));
+        burst.drain(..2);
+        queue.advance();
+        assert_eq!(words(&waiting), [Word::Wait; 2]);
+        burst.remove(0);
+        queue.advance();
+        assert_eq!(words(&waiting), [Word::Granted, Word::Wait]);
+    }
+
+    #[test]
     fn each_group_has_its_own_room_and_a_query_on_all_nodes_waits_for_the_fullest() {
         let mut queue = queue();
         let mut running = Vec::from([(); 4].map(|()| claim(&mut queue, Room::InGroup { group: 0, percent: 50 })));
