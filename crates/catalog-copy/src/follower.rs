@@ -23,12 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    HistoryMark, Snapshot,
-    client::{Client, no_majority},
-    directory::Directory,
-    mirror::Mirror,
-    offer::Offer,
-    protocol::Request,
+    HistoryMark, Snapshot, client::Client, directory::Directory, mirror::Mirror, offer::Offer, protocol::Request,
 };
 
 /// After an update of nothing but inlined commits, the next waits this long unless somebody needs it.
@@ -52,6 +47,8 @@ pub struct Follower {
     /// Held while a piece is written to the mirror's store.
     writing: tokio::sync::Mutex<()>,
     was_only_inlined: AtomicBool,
+    /// The version of the last update that brought more than inlined commits.
+    last_weighty: Mutex<Version>,
     /// When this node last made a small commit, or was sent one.
     last_small: Mutex<Option<Instant>>,
     offered: Mutex<Option<Offer>>,
@@ -75,6 +72,7 @@ impl Follower {
             got_piece: Notify::new(),
             writing: Default::default(),
             was_only_inlined: AtomicBool::new(false),
+            last_weighty: Mutex::default(),
             last_small: Mutex::default(),
             offered: Mutex::default(),
             got_offer: Notify::new(),
@@ -151,6 +149,9 @@ impl Follower {
             }
             let is_last = update.cursor.is_none();
             self.was_only_inlined.store(update.is_only_inlined(), Relaxed);
+            if !update.is_only_inlined() {
+                *self.last_weighty.lock() = update.version;
+            }
             if !self.mirror.lock().begin_without_store(&mut update) {
                 let (store, write) = self.mirror.lock().begin(&mut update);
                 let _writing = self.writing.lock().await;
@@ -203,6 +204,11 @@ impl Follower {
         self.was_only_inlined.load(Relaxed).then_some(STREAM_REST)
     }
 
+    /// Whether all versions after this one have only inlined rows.
+    pub fn has_only_inlined_after(&self, version: Version) -> bool {
+        *self.last_weighty.lock() <= version
+    }
+
     /// Waits until the piece that is being written, if any, is in the store.
     pub async fn await_write(&self) {
         drop(self.writing.lock().await);
@@ -220,7 +226,7 @@ impl Follower {
     }
 
     /// Waits until the feed is complete through `version`.
-    pub async fn reach(&self, version: Version) -> Result<()> {
+    pub async fn reach(&self, version: Version, client: &Client) -> Result<()> {
         if self.version() < version {
             self.want(version, version);
             let (deadline, mut changes) = (Deadline::current(), self.changes());
@@ -233,7 +239,7 @@ impl Follower {
                     }
                 }
             };
-            deadline.wait_for(reached).await.ok_or_else(no_majority)?;
+            client.wait_for(reached).await?;
         }
         Ok(())
     }

@@ -88,6 +88,8 @@ pub enum Request {
     PinWithLoads { statements: usize, loans_in_use: usize, position: Option<Position> },
     /// From the leader to any node, for an `Option<CoreTimes>`. It needs `ClusterVersion::V10`.
     CoreTimes,
+    /// From the leader to every node: these answer again. It needs `ClusterVersion::V10`.
+    Returned(Vec<NodeId>),
 }
 
 /// From `ClusterVersion::V5` on, empty messages may come before the answer to a proposal. Each is a sign of progress.
@@ -216,6 +218,7 @@ impl Request {
             | Self::LatestIncarnation
             | Self::Evidence(_)
             | Self::Bulletin(_)
+            | Self::Returned(_)
             | Self::Leaving(_)
             | Self::Vitals
             | Self::Gauges

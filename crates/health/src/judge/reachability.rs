@@ -1,10 +1,13 @@
 //! Nodes that do not answer. One node's word is never enough, since it may be the one that is cut off. A node is down
 //! when the leader cannot reach it either, and it is called again until it answers.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use model::NodeId;
-use timeouts::{CHECK_EVERY, HEARING};
+use timeouts::{CHECK_EVERY, HEALING, HEARING, NOTICE_LASTS};
 
 use super::Member;
 
@@ -16,6 +19,10 @@ pub struct Reachability {
     suspects: BTreeMap<NodeId, Suspect>,
     /// The checks that are under way, and whether each still counts. One that began before the node started does not.
     checks: BTreeMap<NodeId, bool>,
+    /// Nodes that were down or said to be silent, and whose return is still news.
+    returned: BTreeSet<NodeId>,
+    /// Until when each node that was down for long is still finding its way back.
+    healing: BTreeMap<NodeId, Duration>,
 }
 
 #[derive(Default)]
@@ -57,7 +64,11 @@ impl Reachability {
     pub fn checked(&mut self, node: NodeId, has_answered: bool, now: Duration) {
         let counts = self.checks.remove(&node) == Some(true);
         if has_answered {
-            self.suspects.remove(&node);
+            if self.down_for(node, now) >= Some(NOTICE_LASTS) {
+                self.healing.insert(node, now + HEALING);
+            }
+            let was_away = |it: Suspect| it.down_since.is_some() || it.silence == Silence::Published;
+            self.returned.extend(self.suspects.remove(&node).is_some_and(was_away).then_some(node));
         } else if let Some(suspect) = self.suspects.get_mut(&node).filter(|_| counts) {
             suspect.down_since.get_or_insert(now);
             suspect.next_check = now + CHECK_EVERY;
@@ -67,6 +78,7 @@ impl Reachability {
     /// Gives the nodes to check.
     pub fn tick(&mut self, members: &[Member], now: Duration) -> Vec<NodeId> {
         self.suspects.retain(|node, _| members.binary_search_by_key(node, |member| member.id).is_ok());
+        self.healing.retain(|_, ends| now < *ends);
         let is_due =
             |(node, suspect): &(&NodeId, &Suspect)| suspect.next_check <= now && !self.checks.contains_key(node);
         let mut due: Vec<_> = self.suspects.iter().filter(is_due).collect();
@@ -96,6 +108,14 @@ impl Reachability {
             *node
         };
         confirmed.map(publish).collect()
+    }
+
+    pub fn take_returned(&mut self) -> Vec<NodeId> {
+        Vec::from_iter(std::mem::take(&mut self.returned))
+    }
+
+    pub fn has_just_returned(&self, node: NodeId) -> bool {
+        self.healing.contains_key(&node)
     }
 
     pub fn down(&self) -> impl Iterator<Item = NodeId> {
