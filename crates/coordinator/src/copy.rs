@@ -175,7 +175,10 @@ async fn write_in_rounds(
         let rest = one_round(rest, wanted_back, worked);
         let deadline = Deadline::current();
         let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
-        written.merge(run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?);
+        let round = run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?;
+        let (table, rows, segments, took) = (&drawer.table.name, round.rows, round.segments.len(), started.elapsed());
+        tracing::debug!(table, rows, segments, ?took, "a round of a COPY has ended");
+        written.merge(round);
         run.keep_listings(&drawer.table, &mut written, &mut memory).await?;
         // What it keeps would otherwise grow with every round.
         run.scope.may_inline &= written.kept.is_empty();

@@ -147,7 +147,7 @@ impl Shards {
         let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
         let (mut fruitless, mut held_since) = (0, None::<Instant>);
         drop(latest);
-        let deadline = Deadline::current();
+        let (deadline, proposed) = (Deadline::current(), Instant::now());
         let is_out_of_time = || deadline.left() <= ABORT_COMMIT_WITH;
         let version = loop {
             // Upkeep only restates deletions, which were compared with all others when they were committed.
@@ -243,7 +243,10 @@ impl Shards {
                 break self.0.catalog.give_up(intent, reason).await?;
             }
         };
+        let took = proposed.elapsed();
         join_all(loaded.into_iter().map(|(table, rows)| self.report_load(table, version, rows))).await;
+        let statistics_took = proposed.elapsed() - took;
+        tracing::debug!(segments = segments.len(), is_upkeep, ?took, ?statistics_took, "a write has committed");
         Ok(version)
     }
 

@@ -121,8 +121,9 @@ impl Shards {
     /// Replaces the table's statistics, as ANALYZE does with those of all its rows.
     pub async fn publish_statistics(&self, table: TableId, statistics: Collector) -> Result<()> {
         let intent = self.0.catalog.begin_write().await?;
-        let change = Change::SetStatistics { table, statistics: model::encode(&statistics) };
-        self.0.catalog.commit(&intent, vec![change]).await.map(drop)
+        let statistics = model::encode(&statistics);
+        tracing::debug!(%table, bytes = statistics.len(), "statistics are published");
+        self.0.catalog.commit(&intent, vec![Change::SetStatistics { table, statistics }]).await.map(drop)
     }
 
     /// Tells the table's keeper of rows that were committed. The write is saved whatever becomes of this.

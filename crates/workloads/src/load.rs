@@ -11,6 +11,12 @@ use crate::{Workload, connect};
 /// Every COPY makes a segment in every shard, so a table is not cut into more of them than speed calls for.
 const MIN_CHUNKS_PER_COPY: u64 = 128;
 
+/// Work is counted in bytes of CSV. A row takes as long as this many more.
+const ROW_WORK: u64 = 100;
+
+/// And so does the end of a COPY on a large cluster, unless it has only one chunk.
+const COPY_WORK: u64 = 48 << 20;
+
 /// Part `index` of `count`, from one. The parts of a workload can be loaded at once, from different machines.
 #[derive(Clone, Copy, Debug)]
 pub struct Part {
@@ -24,6 +30,38 @@ impl Part {
     fn of(self, chunks: Range<u64>) -> Range<u64> {
         let edge = |index: u64| chunks.start + (chunks.end - chunks.start) * index / self.count;
         edge(self.index - 1)..edge(self.index)
+    }
+
+    /// The tables stand in a row, and each part takes an equal stretch of their work. So all parts together have about one
+    /// COPY for each part and one for each table. A slice of every table in every part would make their product.
+    fn of_tables(self, tables: &[Table]) -> Vec<(&'static str, Range<u64>)> {
+        let (own, mut start) = (self.of(0..tables.iter().map(Table::work).sum()), 0);
+        let slice = |table: &Table| {
+            let first = start + table.work() - table.chunks * table.chunk_work;
+            let chunks_before = |edge: u64| edge.saturating_sub(first).div_ceil(table.chunk_work).min(table.chunks);
+            start += table.work();
+            (table.name, chunks_before(own.start)..chunks_before(own.end))
+        };
+        tables.iter().map(slice).filter(|(_, chunks)| !chunks.is_empty()).collect()
+    }
+}
+
+struct Table {
+    name: &'static str,
+    chunks: u64,
+    chunk_work: u64,
+}
+
+impl Table {
+    /// Goes by the first chunk, so every machine comes to the same figures.
+    fn weigh(workload: &dyn Workload, (name, chunks): (&'static str, u64)) -> Self {
+        let csv = if chunks > 0 { workload.chunk(name, 0) } else { Vec::new() };
+        let rows = csv.iter().filter(|&&byte| byte == b'\n').count() as u64;
+        Self { name, chunks, chunk_work: csv.len() as u64 + rows.max(1) * ROW_WORK }
+    }
+
+    fn work(&self) -> u64 {
+        self.chunks * self.chunk_work + if self.chunks > 1 { COPY_WORK } else { 0 }
     }
 }
 
@@ -77,8 +115,8 @@ pub async fn claim(dsn: &str, name: &'static str, will_write: bool) -> Result<()
 pub async fn load(workload: &Arc<dyn Workload>, part: Part, dsns: &[String]) -> Result<u64> {
     let streams = dsns.len().min(std::thread::available_parallelism()?.get().div_ceil(2));
     let mut copies = Vec::new();
-    for (table, chunks) in workload.tables() {
-        let chunks = part.of(0..chunks);
+    let tables = Vec::from_iter(workload.tables().into_iter().map(|table| Table::weigh(&**workload, table)));
+    for (table, chunks) in part.of_tables(&tables) {
         let count = (chunks.end - chunks.start).div_ceil(MIN_CHUNKS_PER_COPY).min(streams as u64);
         copies.extend((1..=count).map(|index| (table, Part { index, count }.of(chunks.clone()))));
     }
@@ -134,6 +172,18 @@ mod tests {
         for (chunks, count) in [(1, 4), (7, 3), (100, 7)] {
             let covered: Vec<_> = (1..=count).flat_map(|index| Part { index, count }.of(0..chunks)).collect();
             assert_eq!(covered, (0..chunks).collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn parts_share_out_whole_stretches_of_tables_and_cover_every_chunk_once() {
+        for (gb, count) in [(0.001, 1), (0.001, 500), (1.0, 7), (69.0, 50)] {
+            let larkspur = crate::Larkspur::new(gb, 1);
+            let tables = Vec::from_iter(larkspur.tables().into_iter().map(|table| Table::weigh(&larkspur, table)));
+            let copies = Vec::from_iter((1..=count).flat_map(|index| Part { index, count }.of_tables(&tables)));
+            assert!(copies.len() < tables.len() + count as usize, "{} COPYs", copies.len());
+            let covered = copies.into_iter().flat_map(|(name, chunks)| chunks.map(move |chunk| (name, chunk)));
+            assert!(covered.eq(tables.iter().flat_map(|table| (0..table.chunks).map(|chunk| (table.name, chunk)))));
         }
     }
 }
