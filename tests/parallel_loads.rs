@@ -4,7 +4,10 @@ use std::{fmt::Write, fs};
 
 use futures::future::join_all;
 
-use crate::harness::{Cluster, eventually};
+use crate::{
+    harness::{Cluster, eventually},
+    memory::REFERENCE,
+};
 
 const CLIENTS: usize = 8;
 const ROWS_EACH: usize = 30_000;
@@ -37,6 +40,27 @@ async fn their_rows_lie_in_packs_that_outlast_a_kill() {
     cluster.kill(1..=3).await;
     cluster.launcher("up").await;
     let (client, rows) = (cluster.connect(1).await, parts * ROWS_EACH);
+    assert_eq!(client.row("SELECT count(*), sum(id) FROM t").await, format!("{rows}|{}", rows * (rows - 1) / 2));
+}
+
+/// Such nodes have eight short tickets and two heavy ones, of which loads get one.
+#[tokio::test]
+async fn one_that_finds_no_short_ticket_takes_a_heavy_one() {
+    let cluster = Cluster::start_with(3, REFERENCE).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE TABLE t (id bigint, a integer, b integer) DISTRIBUTED BY (id)").await;
+    cluster.close_gate("write");
+    let copy = async |part: usize| {
+        let client = cluster.connect(part % 3 + 1).await;
+        client.copy("COPY t FROM STDIN (FORMAT csv)", lines(part)).await.unwrap();
+    };
+    let watch = async {
+        let begun = "SELECT count(*) FROM shardline.queries WHERE query LIKE 'COPY%' AND attempts > 0";
+        eventually("nine have begun", async || client.row(begun).await == "9").await;
+        cluster.open_gate("write");
+    };
+    tokio::join!(join_all((0..12).map(copy)), watch);
+    let rows = 12 * ROWS_EACH;
     assert_eq!(client.row("SELECT count(*), sum(id) FROM t").await, format!("{rows}|{}", rows * (rows - 1) / 2));
 }
 

@@ -21,7 +21,7 @@ use openraft::{
 };
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Mutex, watch},
+    sync::{Semaphore, watch},
     time::Instant,
 };
 
@@ -34,6 +34,10 @@ use crate::{
 
 /// Entries applied in one transaction, whose pages all stay in memory until it commits.
 pub const APPLY_BATCH_ENTRIES: usize = 16;
+
+/// Reads for other nodes that run at once. After each commit all nodes ask, and would take every thread that may wait for
+/// the disk. The log and the next commit need those too.
+const READS_AT_ONCE: usize = 2;
 
 /// The whole state travels in pieces of about this size.
 const PIECE_BYTES: usize = 128 << 10;
@@ -49,11 +53,13 @@ pub type Image = Box<dyn Iterator<Item = io::Result<Piece>> + Send + Sync>;
 #[derive(Clone)]
 pub struct Machine {
     pub(super) disk: Disk,
-    /// None after a failed write, when it may be ahead of the disk.
-    state: Arc<RwLock<Option<State>>>,
+    /// That of the rows' last commit, or None after a failed write. A write works on a copy, and locks this only to commit.
+    state: Arc<RwLock<Option<Arc<State>>>>,
     applied: watch::Sender<Applied>,
     /// Held for each `scan`.
-    scanning: Arc<Mutex<()>>,
+    scanning: Arc<Semaphore>,
+    /// Held for each `read_in_turn`.
+    reading: Arc<Semaphore>,
     /// The time of the last commit on which the clocks agreed, and when that was applied here.
     last_sure_time: Arc<RwLock<Option<(i64, Instant)>>>,
 }
@@ -86,8 +92,9 @@ impl Machine {
         Ok(Self {
             disk,
             applied,
-            state: Arc::new(RwLock::new(Some(state))),
-            scanning: Arc::default(),
+            state: Arc::new(RwLock::new(Some(Arc::new(state)))),
+            scanning: Arc::new(Semaphore::new(1)),
+            reading: Arc::new(Semaphore::new(READS_AT_ONCE)),
             last_sure_time: Arc::default(),
         })
     }
@@ -114,27 +121,47 @@ impl Machine {
         }
     }
 
-    /// Runs `work` on the state and its rows as they are at one moment.
+    fn state_and_rows(&self) -> io::Result<(Arc<State>, FrozenRows)> {
+        let state = self.state.read();
+        Ok((state.clone().ok_or_else(broken)?, self.disk.rows()?))
+    }
+
+    /// Runs `work` on the state and its rows as they are at one moment. It neither waits for the commands that are being
+    /// applied, nor holds them up.
     pub async fn read<T: Send + 'static>(
         &self,
         work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let this = self.clone();
-        blocking(move || work(this.state.read().as_ref().ok_or_else(broken)?, &this.disk.rows()?)).await
+        blocking(move || this.state_and_rows().and_then(|(state, rows)| work(&state, &rows))).await
     }
 
-    /// As `read`, for work that goes through all listings. Commits go on meanwhile. They need one of the few threads
-    /// that may wait for the disk, so scans take turns, and a scan keeps its turn even if its caller gives up.
+    /// As `read`, for what hundreds of nodes ask at the same moment.
+    pub async fn read_in_turn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        self.read_among(&self.reading, work).await
+    }
+
+    /// As `read`, for work that goes through all listings. Such scans run one at a time.
     pub async fn scan<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Inventory, &FrozenRows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        let (this, turn) = (self.clone(), self.scanning.clone().lock_owned().await);
-        blocking(move || {
-            let (_turn, state) = (turn, this.state.read());
-            let (inventory, rows) = (state.as_ref().ok_or_else(broken)?.inventory(), this.disk.rows()?);
-            drop(state);
-            work(&inventory, &rows)
+        self.read_among(&self.scanning, |state, rows| work(&state.inventory(), rows)).await
+    }
+
+    /// The read keeps its turn even if its caller gives up, since it also keeps its thread.
+    async fn read_among<T: Send + 'static>(
+        &self,
+        turns: &Arc<Semaphore>,
+        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+        self.read(move |state, rows| {
+            let _turn = turn;
+            work(state, rows)
         })
         .await
     }
@@ -146,14 +173,15 @@ impl Machine {
         let this = self.clone();
         blocking(move || {
             let (result, now, state, mut slot) = this.disk.write(|transaction| {
-                // Only now, since the transaction may have waited for a checkpoint to begin, and no reader should.
-                let mut slot = this.state.write();
-                let mut state = slot.take().ok_or_else(broken)?;
+                let mut state = State::clone(this.state.read().as_ref().ok_or_else(broken)?);
                 let mut rows = Rows(transaction.open_table(ROWS)?);
-                Ok((work(&mut state, &mut rows)?, Applied::of(&state, &rows)?, state, slot))
+                let done = work(&mut state, &mut rows).and_then(|result| Ok((result, Applied::of(&state, &rows)?)));
+                let mut slot = this.state.write();
+                *slot = None;
+                Ok(done.map(|(result, now)| (result, now, state, slot))?)
             })?;
             this.applied.send_modify(|applied| *applied = Applied { log_bytes: applied.log_bytes, ..now });
-            *slot = Some(state);
+            *slot = Some(Arc::new(state));
             Ok(result)
         })
         .await
@@ -327,7 +355,7 @@ fn broken() -> io::Error {
 mod tests {
     use std::{sync::mpsc, time::Duration};
 
-    use tokio::time::timeout;
+    use tokio::{sync::oneshot, time::timeout};
 
     use super::*;
 
@@ -347,6 +375,41 @@ mod tests {
             let apply = machine.write(|state, rows| state.apply(rows, Command::ReserveTableId));
             assert_eq!(timeout(Duration::from_secs(30), apply).await.expect("it is held up").unwrap(), Ok(1));
         });
+    }
+
+    #[tokio::test]
+    async fn reads_and_commands_do_not_wait_for_each_other_and_a_read_sees_one_moment() {
+        let dir = tempfile::tempdir().unwrap();
+        let machine = Machine::open(Disk::open(dir.path()).unwrap(), Limits::SMALL).unwrap();
+        let open_intents = |state: &State, rows: &FrozenRows| {
+            Ok([state, &State::load(rows, Limits::SMALL)?].map(|it| it.intents().open.len()))
+        };
+        let hold = || {
+            let ((began, has_begun), (release, is_released)) = (oneshot::channel(), mpsc::channel::<()>());
+            (move || _ = (began.send(()), is_released.recv()), has_begun, release)
+        };
+        let both = async {
+            let ((wait, has_begun, release), reader) = (hold(), machine.clone());
+            let read = move |state: &State, rows: &FrozenRows| {
+                wait();
+                open_intents(state, rows)
+            };
+            let read = tokio::spawn(async move { reader.read_in_turn(read).await });
+            has_begun.await.unwrap();
+            machine.write(|state, rows| state.apply(rows, Command::BeginWrite)).await.unwrap().unwrap();
+            drop(release);
+            assert_eq!(read.await.unwrap().unwrap(), [0, 0]);
+
+            let ((wait, has_begun, release), writer) = (hold(), machine.clone());
+            let write = |state: &mut State, rows: &mut Rows| state.apply(rows, Command::BeginWrite).inspect(|_| wait());
+            let write = tokio::spawn(async move { writer.write(write).await });
+            has_begun.await.unwrap();
+            assert_eq!(machine.read_in_turn(open_intents).await.unwrap(), [1, 1]);
+            drop(release);
+            write.await.unwrap().unwrap().unwrap();
+            assert_eq!(machine.read(open_intents).await.unwrap(), [2, 2]);
+        };
+        timeout(Duration::from_secs(120), both).await.expect("one waits for the other");
     }
 
     /// A voter is promised to need at most 2 GiB for the 1 GiB of inlined rows that it may have. This is a 64th of that.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use arrow::array::RecordBatch;
+use catalog::{Class, Ticket};
 use futures::{FutureExt, Stream, StreamExt, future, stream};
 use memory::TheNode;
 use model::{Error, Result, Table, TableColumn, logical::Query};
@@ -18,7 +19,7 @@ use sql::{CopyOptions, KeyUse};
 use timeouts::Deadline;
 use tokio::{
     sync::{Mutex, mpsc},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
@@ -41,6 +42,12 @@ const SHARD_BYTES_PER_ROUND: [usize; 2] = [8 << 20, 1 << 20];
 
 /// Nor may those segments fill more than this part of the node's memory for describing them.
 const MOST_FULLNESS_FOR_SHORT_ROUNDS: f64 = 0.25;
+
+/// A load that only other loads wait for keeps its turn for this long for each shard. Ending a round takes a tenth of that.
+const TURN_PER_SHARD: Duration = Duration::from_millis(10);
+
+/// While a COPY waits for a short ticket.
+const LOOK_FOR_OTHER_LOADS_EVERY: Duration = Duration::from_millis(200);
 
 /// A client that sends nothing for this long has no use for its ticket.
 const STALLED_AFTER: Duration = Duration::from_secs(2);
@@ -150,7 +157,8 @@ async fn write_in_rounds(
             run.scope.tracker.round_is_kept();
             Deadline::current().milestone();
         }
-        let wanted_back = run.wait_for_ticket(0.0, true).await?.wanted_back();
+        let ticket = wait_for_ticket(run).await?;
+        let (wanted_back, only_loads_can_ask) = (ticket.wanted_back(), ticket.class() == Class::Heavy);
         let mut rest = received.clone().lock_owned().await;
         let (bytes, earlier_bytes) = (received_bytes.clone(), received_bytes.load(Relaxed));
         let fullness = memory.account().used_bytes() as f64 / most_segments_bytes(memory.account()) as f64;
@@ -172,7 +180,7 @@ async fn write_in_rounds(
             bytes.fetch_add(next.as_ref().map_or(0, memory::batch_bytes), Relaxed);
             Poll::Ready(next)
         });
-        let rest = one_round(rest, wanted_back, worked);
+        let rest = one_round(rest, wanted_back, least_round(worked, shards, only_loads_can_ask));
         let deadline = Deadline::current();
         let input = stream::iter([first]).chain(rest).inspect(move |_| deadline.advance()).map(Ok).boxed();
         let round = run.write(query.clone(), drawer.table.clone(), Some(drawer.clone().number(input))).await?;
@@ -190,13 +198,30 @@ async fn write_in_rounds(
     }
 }
 
+async fn wait_for_ticket(run: &mut Run) -> Result<&Ticket> {
+    let shards = &run.scope.node.shards;
+    let is_parallel = async {
+        sleep(LOOK_FOR_OTHER_LOADS_EVERY).await;
+        while !shards.has_parallel_load() {
+            sleep(LOOK_FOR_OTHER_LOADS_EVERY).await;
+        }
+    };
+    let wait = if run.ticket.class_for(0.0) == Class::Short { Wait::ShortQueue } else { Wait::HeavyQueue };
+    run.scope.tracker.waiting(wait, run.ticket.wait_in_both_lines(is_parallel)).await
+}
+
+/// Every round leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
+fn least_round(worked: Duration, shards: usize, only_loads_can_ask: bool) -> Duration {
+    if only_loads_can_ask { worked.max(TURN_PER_SHARD * shards as u32) } else { worked }
+}
+
 /// `fullness` is the used part of the node's memory for describing segments. A round leaves one in every shard however few
 /// its rows, so rounds of a fixed size would fill it with a COPY of some tens of gigabytes. Once it is half full, they double.
 fn round_bytes(earlier_bytes: usize, fullness: f64) -> usize {
     if fullness < 0.5 { ROUND_BYTES } else { ROUND_BYTES.max(earlier_bytes) }
 }
 
-/// Every round leaves a segment in every shard. So while rows keep coming, one lasts as long as all before it together.
+/// Ends once the ticket is `wanted_back`, but while rows keep coming, not before `least` has passed.
 fn one_round(
     rows: impl Stream<Item = RecordBatch> + Send,
     wanted_back: impl Future<Output = ()> + Send,
@@ -223,6 +248,13 @@ async fn join(write: Option<&mut AbortOnDropHandle<Result<Copied>>>) -> Result<C
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_more_shards_the_longer_a_load_keeps_its_turn_against_loads_but_not_against_queries() {
+        let seconds = |worked, shards, loads| least_round(Duration::from_secs(worked), shards, loads).as_secs();
+        assert_eq!([seconds(0, 1600, true), seconds(20, 1600, true)], [16, 20]);
+        assert_eq!([seconds(0, 1600, false), seconds(0, 64, true)], [0, 0]);
+    }
 
     #[test]
     fn rounds_alone_do_not_stop_a_terabyte_on_its_way_into_400_small_nodes() {

@@ -1,6 +1,7 @@
 use std::sync::Arc;
 
 use catalog::{Catalog, Claim, Class, Room, Snapshot, Ticket};
+use futures::FutureExt;
 use memory::Governor;
 use model::{Assignment, ClusterVersion, Error, Result, SqlState, Tenant};
 use timeouts::{Deadline, QUEUE_CHECK_EVERY, RETRY_PAUSE, WAIT_TO_RUN_ALONE};
@@ -148,6 +149,19 @@ impl AdmissionTicket {
                 ticket
             }
         };
+        Ok(self.granted.insert(ticket))
+    }
+
+    /// For a load. If it finds no short ticket, it also queues among the heavy statements from the end of `after` on, and
+    /// takes whichever ticket comes first. A large cluster has more of those for loads than it has short ones in all.
+    pub async fn wait_in_both_lines(&mut self, after: impl Future<Output = ()>) -> Result<&Ticket> {
+        let (catalog, claim, class) = (self.catalog.clone(), self.claim(Class::Heavy, true), self.class_for(0.0));
+        let heavy = tokio::select! {
+            biased;
+            outcome = self.wait(class, true) => outcome.map(|_| None)?,
+            Ok(ticket) = after.then(|()| catalog.ticket(claim)), if class == Class::Short => Some(ticket),
+        };
+        let ticket = heavy.or(self.granted.take()).ok_or_else(|| Error::internal("a load has got no ticket"))?;
         Ok(self.granted.insert(ticket))
     }
 

@@ -144,6 +144,8 @@ impl Shards {
             segments.extend(overtaken);
         }
 
+        // The voters then pass over their listings once, and not back and forth.
+        segments.sort_by_key(|segment| (segment.table, segment.shard));
         let (mut checked, mut confirmed, mut checks, mut tries) = (read, latest.version(), 0, 0);
         let (mut fruitless, mut held_since) = (0, None::<Instant>);
         drop(latest);

@@ -200,6 +200,7 @@ impl Shards {
         // The pin keeps the files of every job that can still commit.
         let _pin = catalog.pin().await?;
         let intent = catalog.begin_write().await?;
+        self.0.running.note_merge(table.id);
         gate::pass("compact").await;
         let (mut written, mut removals, mut outcome) = (Written::default(), Vec::new(), Ok(()));
         for (shard, job) in jobs {
@@ -232,7 +233,7 @@ impl Shards {
         let running = &self.0.running;
         let is_among_them = |intent| jobs.iter().flat_map(|(_, job)| &job.segments).any(|it| it.id.intent == intent);
         // The other loads are about to add their segments, and the rows would be merged again with those.
-        if running.has_parallel_load_into(table) || !running.about_to_commit(table).into_iter().all(is_among_them) {
+        if running.expects_more_of(table) || !running.about_to_commit(table).into_iter().all(is_among_them) {
             return Some(0);
         }
         // Until a parallel load's segments are merged, every query opens them all (journal 3020).

@@ -1,6 +1,10 @@
 //! The writes that are running on this node, which upkeep and the disk adapt to.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use catalog::IntentId;
 use model::TableId;
@@ -22,6 +26,13 @@ const FIRST_LOOK_AFTER: Duration = Duration::from_millis(500);
 
 /// A load that has not shown up in the catalog after so long has failed, or is part of a longer transaction.
 const COMMITS_WITHIN: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 10 });
+
+/// If a table has been merged amid a parallel load and then loaded again, its loads come with gaps, as when each client goes
+/// through all tables at its own pace. While other loads run, it is merged again only after a gap of this length.
+const LONG_GAP: Duration = Duration::from_secs(if cfg!(test) { 3600 } else { 15 });
+
+/// All clients may be between two loads, or wait for their commits. So a parallel load counts as running for this much longer.
+const GOES_ON_FOR: Duration = Duration::from_secs(if cfg!(test) { 0 } else { 2 });
 
 /// The segments of any earlier loads are merged in the ordinary rounds.
 const REMEMBERED_LOADS: usize = 256;
@@ -47,6 +58,8 @@ struct State {
     overlaps: VecDeque<Instant>,
     /// The last loads that were part of a parallel one, the latest first, and when their rows had all come.
     ended: VecDeque<(TableId, IntentId, Instant)>,
+    /// When each of their tables was last merged.
+    merged: HashMap<TableId, Instant>,
 }
 
 /// Its write is listed until it is dropped.
@@ -94,8 +107,21 @@ impl Running {
         self.state.lock().has_parallel_load()
     }
 
-    pub fn has_parallel_load_into(&self, table: TableId) -> bool {
-        self.has_parallel_load() && self.state.lock().writes.contains(&(table, Origin::Client))
+    /// Whether a parallel load is writing to the table, or is likely to come back to it.
+    pub fn expects_more_of(&self, table: TableId) -> bool {
+        let state = self.state.lock();
+        let goes_on = state.loads() > 0 || state.ended.front().is_some_and(|last| last.2.elapsed() < GOES_ON_FOR);
+        let last = state.ended.iter().find(|ended| ended.0 == table).map(|ended| ended.2);
+        let is_in_gap = last
+            .zip(state.merged.get(&table))
+            .is_some_and(|(last, &merged)| goes_on && merged <= last && last.elapsed() < LONG_GAP);
+        state.has_parallel_load() && (is_in_gap || state.writes.contains(&(table, Origin::Client)))
+    }
+
+    pub fn note_merge(&self, table: TableId) {
+        let State { ended, merged, .. } = &mut *self.state.lock();
+        merged.insert(table, Instant::now());
+        merged.retain(|table, _| ended.iter().any(|it| it.0 == *table && it.2.elapsed() < PARALLEL_WITHIN));
     }
 
     /// Whether a parallel load has written to the table within the last minute.
@@ -107,7 +133,9 @@ impl Running {
     pub fn about_to_commit(&self, table: TableId) -> Vec<IntentId> {
         let state = self.state.lock();
         let recent = state.ended.iter().filter(|&&(into, _, at)| into == table && at.elapsed() < COMMITS_WITHIN);
-        recent.map(|&(_, intent, _)| intent).collect()
+        // A merge leaves no trace of the intents that it has taken in.
+        let unmerged = recent.filter(|&(.., at)| state.merged.get(&table).is_none_or(|merged| merged <= at));
+        unmerged.map(|&(_, intent, _)| intent).collect()
     }
 
     /// Sleeps for this long, but for less around the end of a parallel load.

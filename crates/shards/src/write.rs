@@ -67,6 +67,11 @@ impl Shards {
         self.fill_alone(Load::new(self, snapshot, table, intent, account), in_order(table, input, account)).await
     }
 
+    /// Whether several clients' loads have lately written to this node at once.
+    pub fn has_parallel_load(&self) -> bool {
+        self.0.running.has_parallel_load()
+    }
+
     pub(crate) async fn fill_alone(&self, mut load: Load<'_>, mut input: Batches) -> Result<Written> {
         let _listed = self.0.running.list(load.table.id, load.origin).of_intent(load.intent);
         while let Some(batch) = input.try_next().await? {

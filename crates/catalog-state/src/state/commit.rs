@@ -550,12 +550,13 @@ impl<'base> Commit<'base> {
 
     fn remove_segment(&mut self, rows: &Rows, table: TableId, shard: ShardId, id: SegmentId) -> Result<(), Fault> {
         let manifest = self.manifest(rows, table, shard)?;
-        let is_narrow = manifests::find(rows, ManifestId::Replicated, table, id)?.is_some();
-        let manifest = if is_narrow { ManifestId::Replicated } else { manifest };
+        // If its shard does not list it, it may be narrow.
+        let (manifest, listing) = match manifests::find_present(rows, manifest, table, id)? {
+            None => (ManifestId::Replicated, manifests::find_present(rows, ManifestId::Replicated, table, id)?),
+            listing => (manifest, listing),
+        };
         let untouched = !self.cleared.contains(&table) && self.named.insert((manifest, table, id));
-        let listing =
-            manifests::find(rows, manifest, table, id)?.filter(|listing| untouched && listing.removed.is_none());
-        let listing = listing.ok_or_else(concurrent_update)?;
+        let listing = listing.filter(|_| untouched).ok_or_else(concurrent_update)?;
         self.replaces_part |= listing.segment.is_part();
         self.count(rows, &listing.segment, -1)?;
         self.draft.edits.push(Edit::Remove(manifest, listing));

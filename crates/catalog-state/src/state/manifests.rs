@@ -148,10 +148,19 @@ pub fn touch(rows: &mut Rows, manifest: ManifestId, listing: &Listing, version: 
 
 /// Removed or not.
 pub fn find(rows: &impl ReadRows, manifest: ManifestId, table: TableId, id: SegmentId) -> io::Result<Option<Listing>> {
-    match rows.read(&key(Space::Listing, manifest, table, id))? {
+    match find_present(rows, manifest, table, id)? {
         None => rows.read(&key(Space::RemovedListing, manifest, table, id)),
         present => Ok(present),
     }
+}
+
+pub fn find_present(
+    rows: &impl ReadRows,
+    manifest: ManifestId,
+    table: TableId,
+    id: SegmentId,
+) -> io::Result<Option<Listing>> {
+    rows.read(&key(Space::Listing, manifest, table, id))
 }
 
 /// The first `page_segments` whose ids follow `after`, in the order of their ids. There are fewer only at the end.

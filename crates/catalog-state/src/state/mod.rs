@@ -69,7 +69,7 @@ use crate::{
 };
 
 /// The part of the state that a voter keeps in memory. All of it, the objects and the manifests are also among its `Rows`.
-#[derive(Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct State {
     pub records: Records,
     ledger: Ledger,
@@ -78,7 +78,7 @@ pub struct State {
 }
 
 /// What only voters know.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Ledger {
     last_node: u32,
     last_table: u32,

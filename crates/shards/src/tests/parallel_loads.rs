@@ -134,6 +134,26 @@ async fn however_few_they_are_merged_after_their_last_commit_even_beside_the_loa
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_table_that_they_come_back_to_is_not_merged_after_each_of_them() {
+    let cluster = Cluster::start(1, hashed()).await;
+    let (running, other) = (&cluster.nodes[0].0.running, model::TableId(cluster.table.id.0 + 1));
+    let others = [(); LOADS as usize].map(|()| running.list(other, Origin::Client));
+    let shards = cluster.nodes[0].0.catalog.pin().await.unwrap().snapshot().shard_map().shards.len() as u64;
+    let merged_segments_per_shard = async || {
+        cluster.merge_all().await;
+        cluster.nodes[0].0.catalog.pin().await.unwrap().snapshot().size(cluster.table.id).segments / shards
+    };
+    for (load, expected) in (0..).zip([1, 1, 2, 3]) {
+        let intent = cluster.load(0, load * 1000..(load + 1) * 1000).await[0].id.intent;
+        drop(running.list(cluster.table.id, Origin::Client).of_intent(intent));
+        assert_eq!(merged_segments_per_shard().await, expected);
+    }
+    drop(others);
+    assert_eq!(merged_segments_per_shard().await, 1);
+    cluster.assert_holds(0, 0..4000).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_sweep_takes_the_packs_of_a_load_that_was_given_up() {
     let cluster = Cluster::start(3, hashed()).await;
     let _running = cluster.list_loads();
