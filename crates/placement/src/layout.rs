@@ -3,15 +3,23 @@ use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
 };
 
-use model::NodeId;
+use model::{NodeId, ShardMap};
 
-use crate::{EligibleNode, LEAST_NODES_TO_OUTLIVE_VOTERS, REPLICAS, SHARDS_PER_NODE};
+use crate::{
+    EligibleNode, LEAST_MACHINES, LEAST_NODES_TO_OUTLIVE_VOTERS, REPLICAS, SHARDS_PER_NODE, machines::Machines,
+};
 
 /// No data moves between two nodes whose disks differ by less than a tenth. Reads are evened out for free anyway.
 const UNEVEN_ONE_IN: u64 = 10;
 
 /// To keep a replica off the voters, a node takes up to a fifth more than the average. Two of seven nodes need a sixth.
 const OVERLOAD_ONE_IN: u64 = 5;
+
+/// Loads that differ by less than this part of a shard are the same but for rounding.
+const ROUNDING_ONE_IN: u64 = 64;
+
+/// Whether one node should hand the reads of so large a share to another.
+type IsWorthIt<'a> = Box<dyn Fn(usize, usize, u64) -> bool + 'a>;
 
 /// A shard map being worked on. Nodes, domains and shards are all positions here.
 pub struct Layout {
@@ -26,6 +34,7 @@ pub struct Layout {
     shards: Vec<Placed>,
     /// The share of the hash space that each node stores.
     loads: Vec<u64>,
+    machines: Option<Machines>,
 }
 
 struct Placed {
@@ -52,7 +61,23 @@ impl Layout {
             spread: REPLICAS.min(with_room.len()),
             shards: Vec::new(),
             loads: vec![0; nodes.len()],
+            machines: None,
         }
+    }
+
+    /// From now on it keeps the replica groups of `map`, and evens out the machines too, if the domains are such.
+    pub fn heed_machines(&mut self, map: &ShardMap) {
+        let are_machines = BTreeSet::from_iter(&self.domains).len() >= LEAST_MACHINES;
+        self.machines = are_machines.then(|| Machines::new(map, &self.ids, &self.domains));
+    }
+
+    /// For each node, the mean of these loads on its machine. All are zero unless machines are heeded.
+    fn machine_means(&self, loads: &[u64]) -> Vec<u64> {
+        self.machines.as_ref().map_or_else(|| vec![0; loads.len()], |machines| machines.means(loads))
+    }
+
+    fn groups_served(&self, holders: impl Iterator<Item = usize>) -> usize {
+        self.machines.as_ref().map_or(0, |machines| machines.groups_served(holders))
     }
 
     pub fn set_voters(&mut self, voters: &[NodeId]) {
@@ -81,7 +106,13 @@ impl Layout {
                 }
                 let dispensable = |&place: &usize| {
                     let node = holders[place];
-                    (self.sharing_domain(holders, node), !self.is_last_beyond_voters(holders, node), self.loads[node])
+                    let served = self.groups_served(holders.iter().copied().filter(|&other| other != node));
+                    (
+                        self.sharing_domain(holders, node),
+                        !self.is_last_beyond_voters(holders, node),
+                        served,
+                        self.loads[node],
+                    )
                 };
                 let place = (0..holders.len()).max_by_key(dispensable).expect("there are too many holders");
                 let node = self.shards[shard].holders.remove(place);
@@ -106,12 +137,15 @@ impl Layout {
                 let candidates = (from..from + count).map(|node| node % count).filter(|node| !holders.contains(node));
                 let is_off_stride =
                     |node: usize| (node + count - shard % count) % count % stride != (wanted - 1) % stride;
+                let means = self.machine_means(&self.loads);
                 let node = candidates
                     .min_by_key(|&node| {
                         (
                             self.is_full[node],
                             self.sharing_domain(holders, node) > 0,
                             self.loads[node],
+                            Reverse(self.groups_served(holders.iter().copied().chain([node]))),
+                            means[node],
                             is_off_stride(node),
                         )
                     })
@@ -125,7 +159,7 @@ impl Layout {
     /// Moves replicas from the fullest nodes to the emptiest. It ends, since every move lowers the sum of squared
     /// loads.
     pub fn balance_replicas(&mut self) {
-        while let Some((shard, place, to)) = self.best_move() {
+        while let Some((shard, place, to)) = self.best_move(true).or_else(|| self.best_move(false)) {
             self.move_replica(shard, place, to);
         }
     }
@@ -137,14 +171,18 @@ impl Layout {
         holders[place] = to;
     }
 
-    fn best_move(&self) -> Option<(usize, usize, usize)> {
+    fn best_move(&self, keeps_groups: bool) -> Option<(usize, usize, usize)> {
+        let means = self.machine_means(&self.loads);
         let mut emptiest: Vec<_> = (0..self.ids.len()).filter(|&node| !self.is_full[node]).collect();
-        emptiest.sort_by_key(|&node| self.loads[node]);
+        emptiest.sort_by_key(|&node| (self.loads[node], means[node]));
         let places = self.shards.iter().enumerate();
         let mut fullest: Vec<_> =
             places.flat_map(|(shard, placed)| (0..placed.holders.len()).map(move |place| (shard, place))).collect();
         // Among a node's replicas the later places go first, which leaves its reads where they are.
-        fullest.sort_by_key(|&(shard, place)| Reverse((self.loads[self.shards[shard].holders[place]], place)));
+        fullest.sort_by_key(|&(shard, place)| {
+            let node = self.shards[shard].holders[place];
+            Reverse((self.loads[node], means[node], place))
+        });
         fullest.into_iter().find_map(|(shard, place)| {
             let Placed { share, holders } = &self.shards[shard];
             let from = holders[place];
@@ -152,9 +190,11 @@ impl Layout {
             let is_worth_it = |to: u64, from: u64| evens_out(from, to, *share) && from - to > from / UNEVEN_ONE_IN;
             let mut lighter = emptiest.iter().copied().take_while(|&to| is_worth_it(self.loads[to], self.loads[from]));
             let spread = || self.spread.max(self.domains_of(holders.iter().copied()));
+            let served = if keeps_groups { self.groups_served(holders.iter().copied()) } else { 0 };
             let to = lighter.find(|&to| {
                 !(holders.contains(&to) || self.votes[to] && self.is_last_beyond_voters(holders, from))
                     && self.domains_of(staying().chain([to])) >= spread()
+                    && self.groups_served(staying().chain([to])) >= served
             })?;
             Some((shard, place, to))
         })
@@ -229,7 +269,19 @@ impl Layout {
 
     /// Evens out reads by reordering each shard's replicas, which moves no data.
     pub fn balance_first_replicas(&mut self) {
-        while let Some(chain) = self.best_chain() {
+        self.hand_on_reads(|_, reads| Box::new(move |from, to, share| evens_out(reads[from], reads[to], share)));
+        // Two nodes only swap their loads here, so the nodes stay as even as they are.
+        self.hand_on_reads(|layout, reads| {
+            let means = layout.machine_means(reads);
+            Box::new(move |from, to, share| {
+                reads[from].abs_diff(reads[to] + share) <= share / ROUNDING_ONE_IN
+                    && layout.machines.as_ref().is_some_and(|machines| machines.evens_out(&means, from, to, share))
+            })
+        });
+    }
+
+    fn hand_on_reads(&mut self, rule: impl for<'a> Fn(&'a Self, &'a [u64]) -> IsWorthIt<'a>) {
+        while let Some(chain) = self.best_chain(&rule) {
             for (shard, place) in chain {
                 self.shards[shard].holders.swap(0, place);
             }
@@ -237,23 +289,23 @@ impl Layout {
     }
 
     /// A busy node may share no shard with an idle one, so reads are handed along a chain of equal shards.
-    fn best_chain(&self) -> Option<Vec<(usize, usize)>> {
+    fn best_chain(&self, rule: impl for<'a> Fn(&'a Self, &'a [u64]) -> IsWorthIt<'a>) -> Option<Vec<(usize, usize)>> {
         let mut read_by = vec![Vec::new(); self.ids.len()];
         let mut reads = vec![0; self.ids.len()];
         for (shard, placed) in self.shards.iter().enumerate() {
             read_by[placed.holders[0]].push(shard);
             reads[placed.holders[0]] += placed.share;
         }
-        let least = *reads.iter().min()?;
+        let is_worth_it = rule(self, &reads);
         let mut starts: Vec<_> = self.shards.iter().map(|placed| (placed.holders[0], placed.share)).collect();
-        starts.retain(|&(node, share)| evens_out(reads[node], least, share));
         starts.sort_by_key(|&(node, share)| (Reverse(reads[node]), node, share));
         starts.dedup();
-        starts.into_iter().find_map(|(start, share)| {
+        let has_taker = |&(start, share): &(usize, u64)| (0..reads.len()).any(|node| is_worth_it(start, node, share));
+        starts.into_iter().filter(has_taker).find_map(|(start, share)| {
             let mut reached_by = vec![None; self.ids.len()];
             let mut queue = VecDeque::from([start]);
             while let Some(node) = queue.pop_front() {
-                if evens_out(reads[start], reads[node], share) {
+                if is_worth_it(start, node, share) {
                     let before = |&(shard, _): &(usize, usize)| reached_by[self.shards[shard].holders[0]];
                     return Some(std::iter::successors(reached_by[node], before).collect());
                 }

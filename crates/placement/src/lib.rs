@@ -2,12 +2,15 @@
 //!
 //! It must never know SQL, and does no I/O. Every node that asks the same question gets the same answer.
 
+mod groups;
 mod layout;
+mod machines;
 mod ring;
 #[cfg(test)]
 mod tests;
 mod voters;
 
+pub use groups::replica_groups;
 use layout::Layout;
 use model::{NodeId, Replica, Shard, ShardId, ShardMap};
 pub use ring::spread_groups;
@@ -21,6 +24,10 @@ pub const SHARDS_PER_NODE: usize = 4;
 
 /// From so many nodes on, each row has a copy on a node without a vote. A single such node would hold twice its share.
 pub const LEAST_NODES_TO_OUTLIVE_VOTERS: usize = MAX_VOTERS + 2;
+
+/// A node shares shards with about so many neighbours. Fewer domains are zones and not machines: a group that follows
+/// their borders keeps its traffic inside them, and each shard needs its replicas in different ones.
+const LEAST_MACHINES: usize = REPLICAS * SHARDS_PER_NODE;
 
 /// A segment is cut into all its pieces at once, and they share one buffer. Further growth splits the pieces again.
 const MOST_PIECES: usize = 32;
@@ -67,6 +74,25 @@ pub fn lay_out_around(nodes: &[EligibleNode], voters: &[NodeId], first_id: Shard
     ShardMap { shards: layout.holders().enumerate().map(shard).collect() }
 }
 
+/// Whether these nodes share machines, and those can be even without a split.
+///
+/// A machine's nodes share its cores, so one with a shard more or less does no harm. And a split rewrites all data.
+pub fn machines_need_no_split(map: &ShardMap, nodes: &[EligibleNode]) -> bool {
+    let mut sizes = Vec::from_iter(ring::by_domain(nodes).into_values().map(|own| own.len()));
+    sizes.sort_unstable();
+    let shards = map.shards.len();
+    // With fewer shards than this, a node that has its `SHARDS_PER_NODE` is over a fifth above the average.
+    let is_enough = shards * 6 >= nodes.len() * SHARDS_PER_NODE * 5;
+    let are_equal = cuts(map, 0).is_empty();
+    // The median machine counts, since one that is being added or drained has any number of nodes.
+    sizes.len() >= LEAST_MACHINES && is_enough && are_equal && is_even(shards * sizes[sizes.len() / 2], nodes.len())
+}
+
+/// Whether the whole numbers on both sides of this quotient are within a fifth of it.
+fn is_even(shards: usize, nodes: usize) -> bool {
+    shards.div_ceil(nodes) * nodes * 5 <= shards * 6 && shards / nodes * nodes * 5 >= shards * 4
+}
+
 /// Where to cut each shard, if there are too few to share out evenly.
 ///
 /// All are cut into as many equal pieces, since reads can only be handed on between equal shards: the fewest pieces
@@ -76,11 +102,9 @@ pub fn cuts(map: &ShardMap, nodes: usize) -> Vec<(ShardId, Vec<u64>)> {
     let narrowest = widths(map).map(|(_, width)| width).min().unwrap_or(1);
     let multiple = |width: u128| ((width + narrowest / 2) / narrowest) as usize;
     let count: usize = widths(map).map(|(_, width)| multiple(width)).sum();
-    let is_even =
-        |shards: usize| shards.div_ceil(nodes) * nodes * 5 <= shards * 6 && shards / nodes * nodes * 5 >= shards * 4;
-    let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && is_even(shards);
+    let is_enough = |shards: usize| shards >= nodes * SHARDS_PER_NODE && is_even(shards, nodes);
     // A split rewrites all data, so some nodes make do with a shard less if that is even enough.
-    let pieces = match nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count) {
+    let pieces = match nodes == 0 || count > nodes * (SHARDS_PER_NODE - 1) && is_even(count, nodes) {
         true => 1,
         false => (2..MOST_PIECES).find(|pieces| is_enough(pieces * count)).unwrap_or(MOST_PIECES),
     };
@@ -119,6 +143,7 @@ pub fn rebalance_around(map: &ShardMap, nodes: &[EligibleNode], full: &[NodeId],
         layout.push(share, kept.collect());
     }
     layout.set_voters(voters);
+    layout.heed_machines(map);
     layout.trim();
     layout.fill();
     layout.balance_replicas();

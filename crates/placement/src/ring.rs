@@ -5,16 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use crate::{EligibleNode, REPLICAS, SHARDS_PER_NODE};
-
-/// A node shares shards with about so many neighbours. Fewer domains are zones and not machines: a group that follows
-/// their borders keeps its traffic inside them, and each shard needs its replicas in different ones.
-const LEAST_DOMAINS: usize = REPLICAS * SHARDS_PER_NODE;
+use crate::{EligibleNode, LEAST_MACHINES, REPLICAS};
 
 /// Reorders the nodes so that each domain has as many in every replica group, give or take one.
 pub fn spread_groups(nodes: &mut [EligibleNode]) {
     let domains = by_domain(nodes);
-    if domains.len() < LEAST_DOMAINS {
+    if domains.len() < LEAST_MACHINES {
         return;
     }
     // Neighbours share shards, so each domain's nodes lie as far apart as they can.
@@ -29,7 +25,7 @@ pub fn spread_groups(nodes: &mut [EligibleNode]) {
     reorder_triples(nodes);
 }
 
-fn by_domain<'a>(nodes: &[EligibleNode<'a>]) -> BTreeMap<&'a str, Vec<usize>> {
+pub(crate) fn by_domain<'a>(nodes: &[EligibleNode<'a>]) -> BTreeMap<&'a str, Vec<usize>> {
     let mut domains = BTreeMap::<_, Vec<_>>::new();
     nodes.iter().enumerate().for_each(|(at, node)| domains.entry(node.domain).or_default().push(at));
     domains
@@ -104,7 +100,7 @@ mod tests {
             for (at, node) in nodes.chunks_exact(REPLICAS).flatten().enumerate() {
                 counts.entry(node.domain).or_default()[at % REPLICAS] += 1;
             }
-            if by_domain(&nodes).len() < LEAST_DOMAINS {
+            if by_domain(&nodes).len() < LEAST_MACHINES {
                 prop_assert!(ids.is_sorted());
             } else {
                 prop_assert!(counts.values().all(|own| own.iter().max().unwrap() - own.iter().min().unwrap() <= 1));

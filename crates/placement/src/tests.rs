@@ -234,3 +234,70 @@ proptest! {
         prop_assert_eq!(rebalance_around(&map, &nodes, &[], &voters), []);
     }
 }
+
+/// So many machines of eight nodes each, which have joined in no order. The first `founders` machines make the map.
+fn machines(names: &[String], founders: usize) -> (Vec<EligibleNode<'_>>, ShardMap) {
+    let mut joined = Vec::from_iter(0..names.len() * 8);
+    joined.sort_by_key(|&node| (node / 8 >= founders, model::hash::remix(node as u64, 1)));
+    let all = joined.into_iter().zip(1..).map(|(node, id)| EligibleNode { id: NodeId(id), domain: &names[node / 8] });
+    let all = Vec::from_iter(all);
+    let mut first = all[..founders * 8].to_vec();
+    spread_groups(&mut first);
+    (all, lay_out(&first, ShardId(0), 1))
+}
+
+#[test]
+fn groups_stay_a_third_and_machines_even_when_machines_come_and_go() {
+    let names = Vec::from_iter((0..56).map(|machine| machine.to_string()));
+    let (all, fresh) = machines(&names, 50);
+    let without_one = |nodes: &[_]| nodes.iter().copied().filter(|it: &EligibleNode| it.domain != "33").collect();
+    for changes in [vec![without_one(&all[..400])], vec![all.clone(), without_one(&all)]] {
+        let mut map = fresh.clone();
+        for nodes in changes {
+            assert!(machines_need_no_split(&map, &nodes));
+            let moves = rebalance(&map, &nodes);
+            carry_out(&mut map, &moves);
+            assert_safe(&map, &nodes);
+            assert_eq!(rebalance(&map, &nodes), []);
+
+            let (mut reads, mut seats) = (BTreeMap::<_, usize>::new(), BTreeMap::<_, usize>::new());
+            let machine = |id: NodeId| all[id.0 as usize - 1].domain;
+            map.shards.iter().for_each(|shard| *reads.entry(machine(shard.replicas[0].node)).or_default() += 1);
+            assert!(reads.values().max().unwrap() - reads.values().min().unwrap() <= 1, "{reads:?}");
+            for group in replica_groups(&map, true) {
+                assert!(group.len() * 100 <= nodes.len() * 36, "{} of {}", group.len(), nodes.len());
+                group.into_iter().for_each(|node| *seats.entry(machine(node)).or_default() += 1);
+            }
+            assert!(seats.values().all(|&seats| seats <= 10), "{seats:?}");
+        }
+    }
+}
+
+#[test]
+fn machines_are_split_only_once_they_have_grown_by_a_fifth() {
+    let names = Vec::from_iter((0..61).map(|machine| machine.to_string()));
+    let (all, map) = machines(&names, 50);
+    assert!((380..=480).all(|count| machines_need_no_split(&map, &all[..count])));
+    assert!(!machines_need_no_split(&map, &all[..481]));
+    assert!(!machines_need_no_split(&map, &nodes((0..392).map(|node| node % 8))));
+}
+
+proptest! {
+    #[test]
+    fn any_change_of_machines_ends_safe_even_and_at_rest(
+        founders in 12..20usize,
+        added in 0..4usize,
+        gone in prop::collection::btree_set(1..96u32, 0..10),
+    ) {
+        let names = Vec::from_iter((0..founders + added).map(|machine| machine.to_string()));
+        let (mut nodes, mut map) = machines(&names, founders);
+        nodes.retain(|node| !gone.contains(&node.id.0));
+        let moves = rebalance(&map, &nodes);
+        let least = (gone.len() * SHARDS_PER_NODE + map.shards.len() * 8 * added / nodes.len()) * REPLICAS;
+        prop_assert!(carry_out(&mut map, &moves) * 10 <= least * 12);
+        assert_safe(&map, &nodes);
+        prop_assert_eq!(rebalance(&map, &nodes), []);
+        let (least, most) = extremes(&map, &nodes, 1);
+        prop_assert!(most - least <= 1);
+    }
+}

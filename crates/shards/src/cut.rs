@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use catalog::{Change, IntentId, Segment, SegmentId, Step};
+use catalog::{Change, IntentId, Segment, SegmentId};
 use futures::{FutureExt, TryStreamExt, future::join_all};
 use memory::Account;
 use model::{Error, Replica, Result, SegmentKind, Shard, SqlState, Table};
@@ -26,6 +26,7 @@ use crate::{
     Shards, Written, gate,
     piece::{Piece, divide},
     place::FileId,
+    readiness::Readiness,
     repair::{batches, has_active_holder},
     throttle::Pace,
     transfer::Request,
@@ -62,14 +63,27 @@ impl Shards {
             replicas.retain(|(shard, replica)| !latest.cuts(shard.id).is_empty() && shard.replicas[0] == *replica);
             let mut outcome = Ok(());
             for (shard, _) in replicas {
-                outcome = self.split(shard, latest.cuts(shard.id), pace).await.and(outcome);
+                outcome = self.prepare_split(shard, latest.cuts(shard.id), pace).await.and(outcome);
             }
             outcome
         })
         .await
     }
 
-    pub(crate) async fn split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
+    async fn prepare_split(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<()> {
+        if self.0.catalog.kept_segments(shard.id).any(|segment| segment.straddles(cuts)) {
+            let cut = self.cut_segments(shard, cuts, pace).await;
+            if cut != Ok(true) {
+                self.0.ready.forget(shard.id);
+                return cut.map(drop);
+            }
+        }
+        gate::pass("split").await;
+        self.be_ready(shard.id, Readiness::Cut, false).await
+    }
+
+    /// Returns false if the shard's cuts have changed meanwhile.
+    pub(crate) async fn cut_segments(&self, shard: &Shard, cuts: &[u64], pace: Pace) -> Result<bool> {
         let catalog = &self.0.catalog;
         // The split itself divides the listing of a file that is lost.
         let down = catalog.pin().await?.down().to_vec();
@@ -79,12 +93,11 @@ impl Shards {
         };
         for batch in batches(catalog.kept_segments(shard.id).filter(must_be_cut)) {
             if catalog.latest().cuts(shard.id) != cuts {
-                return Ok(());
+                return Ok(false);
             }
             self.replace_by_pieces(batch, cuts, pace).await?;
         }
-        gate::pass("split").await;
-        catalog.take_steps(vec![Step::Split(shard.id)]).await.map(drop)
+        Ok(true)
     }
 
     async fn replace_by_pieces(&self, mut segments: Vec<Segment>, cuts: &[u64], pace: Pace) -> Result<()> {

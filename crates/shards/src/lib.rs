@@ -40,6 +40,7 @@ mod order;
 mod pacing;
 mod piece;
 mod place;
+mod readiness;
 mod rebalancer;
 mod release;
 mod repair;

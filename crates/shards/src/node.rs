@@ -68,6 +68,7 @@ pub(crate) struct StorageNode {
     pub cutting: tokio::sync::Mutex<()>,
     /// Held while a shard's files are read for `release`, so that the first to be asked for is the first to be done.
     pub verifying: tokio::sync::Mutex<()>,
+    pub ready: crate::readiness::Ready,
     pub room: Room,
     pub waste: Waste,
     pub stalls: Stalls,
@@ -111,6 +112,7 @@ impl Shards {
             throttle: Throttle::default(),
             cutting: Default::default(),
             verifying: Default::default(),
+            ready: Default::default(),
             room: Room::default(),
             waste: Waste::default(),
             stalls: Stalls::default(),

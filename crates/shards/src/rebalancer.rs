@@ -3,6 +3,8 @@
 //! The catalog refuses every step that, as far as it knows, would endanger data. So a plan need not be right for the data
 //! to be safe, and a new leader carries on from what the catalog shows.
 
+mod wave;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     convert::Infallible,
@@ -14,14 +16,19 @@ use catalog::{Catalog, Member, MemberState, Replication, Snapshot, Step};
 use futures::future::join_all;
 use memory::{Tasks, TheNode};
 use model::{Error, NodeId, Replica, Result, Shard, ShardId, ShardMap};
-use placement::{Move, REPLICAS};
+use placement::{EligibleNode, Move, REPLICAS};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{Policy, Shards, gate, release::Release, stand_in, throttle::Pace, transfer::Request};
+use crate::{
+    Policy, Shards, gate, readiness::Readiness, release::Release, stand_in, throttle::Pace, transfer::Request,
+};
 
 /// The rest between rounds while there is work. Otherwise a round follows a change of members or votes, the first write, or a long rest.
 const BUSY_REST: Duration = Duration::from_millis(200);
+
+/// A round may change the shard map, which all nodes then have to take in. So a large cluster rests longer after it.
+const REST_PER_NODE: Duration = Duration::from_millis(4);
 
 /// A round costs a pin, which is about a third of a second's idle traffic.
 const IDLE_REST: Duration = Duration::from_secs(5);
@@ -34,6 +41,9 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Steps in one entry of the catalog's log, which keeps the state machine busy for milliseconds at most.
 const STEPS_AT_ONCE: usize = 128;
+
+/// Each is an entry of its own, which moves all of the shard's listings.
+const SPLITS_AT_ONCE: usize = 128;
 
 /// Shards whose files are being read at once, before a copy of them is dropped.
 const RELEASES_AT_ONCE: usize = 256;
@@ -60,6 +70,14 @@ struct Rebalancer<'a> {
     report: Option<(Replication, Instant)>,
 }
 
+/// The work that a round leaves.
+#[derive(PartialEq)]
+enum Left {
+    Nothing,
+    Planning,
+    Moves,
+}
+
 impl Shards {
     pub(crate) async fn move_when_leading(&self, policy: Policy) -> Infallible {
         let catalog = &self.0.catalog;
@@ -70,12 +88,13 @@ impl Shards {
                 Rebalancer { shards: self, catalog, policy, down_since, active, plan, releases, releasing, report };
             while catalog.is_leader() {
                 let before = catalog.latest();
-                let is_busy = rebalancer.round().await.unwrap_or_else(|error| {
+                let left = rebalancer.round().await.unwrap_or_else(|error| {
                     tracing::debug!(%error, "moves are put off");
-                    true
+                    Left::Planning
                 });
-                sleep(BUSY_REST).await;
-                if !is_busy {
+                let nodes = if left == Left::Moves { before.members().len() as u32 } else { 0 };
+                sleep(BUSY_REST.max(REST_PER_NODE * nodes)).await;
+                if left == Left::Nothing {
                     let mut changes = catalog.changes();
                     let is_as_before = |now: &Snapshot| {
                         (now.members(), now.voters(), now.has_stored_map())
@@ -93,14 +112,13 @@ impl Shards {
 }
 
 impl Rebalancer<'_> {
-    /// Returns whether there is work left.
-    async fn round(&mut self) -> Result<bool> {
+    async fn round(&mut self) -> Result<Left> {
         let pin = self.catalog.pin().await?;
         let (snapshot, down) = (pin.snapshot(), pin.down());
         let verdicts = self.judge_members(snapshot, down).await;
         if !verdicts.is_empty() {
             tracing::info!(?verdicts, "the members change");
-            return self.catalog.take_steps(verdicts).await.map(|_| true);
+            return self.catalog.take_steps(verdicts).await.map(|_| Left::Planning);
         }
         let active: Vec<_> = snapshot.members().iter().filter(|member| member.placeable().is_some()).cloned().collect();
         if active != self.active.0 {
@@ -109,18 +127,16 @@ impl Rebalancer<'_> {
             (self.active, self.plan) = ((active, if is_same { self.active.1 } else { Instant::now() }), Vec::new());
         }
         if self.active.1.elapsed() < SETTLE {
-            return Ok(true);
+            return Ok(Left::Planning);
         }
         if !snapshot.has_stored_map() {
-            return Ok(false);
+            return Ok(Left::Nothing);
         }
 
-        let map = snapshot.shard_map();
-        let splitting: Vec<_> = map.shards.iter().map(|it| it.id).filter(|&it| !snapshot.cuts(it).is_empty()).collect();
+        let shards = snapshot.shard_map().shards.iter();
+        let splitting: Vec<_> = shards.map(|it| it.id).filter(|&it| !snapshot.cuts(it).is_empty()).collect();
         let is_splitting = !splitting.is_empty();
-        // A node that may yet return is no reason to rewrite all data.
-        let lost = snapshot.members().iter().filter(|member| member.state == MemberState::Lost).count();
-        let mut cuts = placement::cuts(map, self.active.0.len() + lost);
+        let mut cuts = wanted_cuts(snapshot);
         if is_splitting || !cuts.is_empty() {
             // Moves wait for splits, so a shard that cannot be split is left whole for now.
             let is_full = |replica: &Replica| snapshot.member(replica.node).is_some_and(|member| member.is_full);
@@ -131,7 +147,7 @@ impl Rebalancer<'_> {
             if !stuck.is_empty() {
                 tracing::warn!(shards = stuck.len(), "shards that are on a full disk are not split");
                 self.plan.clear();
-                return self.catalog.take_steps(stuck).await.map(|_| true);
+                return self.catalog.take_steps(stuck).await.map(|_| Left::Planning);
             }
             cuts.retain(|(shard, _)| !is_stuck(*shard));
         }
@@ -139,16 +155,24 @@ impl Rebalancer<'_> {
             tracing::info!(shards = cuts.len(), pieces = cuts[0].1.len() + 1, "splitting");
             // All in one step, so that a new leader never finds some shards cut and others not.
             let steps = cuts.into_iter().map(|(shard, at)| Step::Cut { shard, at }).collect();
-            return self.catalog.take_steps(steps).await.map(|_| true);
+            return self.catalog.take_steps(steps).await.map(|_| Left::Planning);
         }
         if self.plan.is_empty() || self.plan.iter().any(|planned| snapshot.shard(planned.shard).is_none()) {
             self.plan = plan(snapshot.clone(), is_splitting).await?;
         }
         self.plan.retain(|planned| !is_done(snapshot, planned));
-        self.carry_out(snapshot, down).await?;
+        let at_work = wave::nodes_at_work(snapshot, down);
+        let ready = self.shards.ask_readiness(at_work.iter().copied(), snapshot).await;
+        self.carry_out(snapshot, down, wave::completions(snapshot, down, &ready)).await?;
         self.add_stand_ins(snapshot, down).await?;
         self.release_stand_ins(snapshot, down).await;
-        Ok(is_splitting || !self.plan.is_empty() || !self.releases.is_empty())
+        let splits = ready.iter().filter(|(_, it)| *it == Readiness::Cut).map(|&(shard, _)| vec![Step::Split(shard)]);
+        let mut splits = Vec::from_iter(splits);
+        // Those that are refused again and again must not always take the places of the rest.
+        splits.shuffle(&mut rand::rng());
+        join_all(splits.into_iter().take(SPLITS_AT_ONCE).map(|split| self.catalog.take_steps(split))).await;
+        let is_busy = !at_work.is_empty() || is_splitting || !self.plan.is_empty() || !self.releases.is_empty();
+        Ok(if is_busy { Left::Moves } else { Left::Nothing })
     }
 
     async fn report(&mut self) -> Result<&Replication> {
@@ -192,9 +216,7 @@ impl Rebalancer<'_> {
             self.releasing.insert(shard, Some(Instant::now()));
             drops.extend(steps.ok().filter(|steps| !steps.is_empty()));
         }
-        for drops in drops.chunks(STEPS_AT_ONCE) {
-            self.take_for_each_shard(drops).await;
-        }
+        self.take_for_each_shard(&drops).await;
         self.releasing.retain(|_, ended| ended.is_none_or(|at| at.elapsed() < RELEASE_REST));
         let pace = Pace::BytesPerSecond(self.policy.bytes_per_second);
         let mut due: Vec<_> =
@@ -213,11 +235,16 @@ impl Rebalancer<'_> {
         }
     }
 
-    /// One shard whose steps are refused must not hold up the rest.
-    async fn take_for_each_shard(&self, shards: &[Vec<Step>]) {
-        if !shards.is_empty() && self.catalog.take_steps(shards.concat()).await.is_err() {
-            join_all(shards.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
+    /// One shard whose steps are refused must not hold up the rest. Gives the positions of those.
+    async fn take_for_each_shard(&self, shards: &[Vec<Step>]) -> Vec<usize> {
+        let mut refused = Vec::new();
+        for (some, first) in shards.chunks(STEPS_AT_ONCE).zip((0..).step_by(STEPS_AT_ONCE)) {
+            if self.catalog.take_steps(some.concat()).await.is_err() {
+                let outcomes = join_all(some.iter().map(|steps| self.catalog.take_steps(steps.clone()))).await;
+                refused.extend((first..).zip(outcomes).filter(|(_, outcome)| outcome.is_err()).map(|(at, _)| at));
+            }
         }
+        refused
     }
 
     async fn judge_members(&mut self, snapshot: &Snapshot, down: &[NodeId]) -> Vec<Step> {
@@ -240,28 +267,59 @@ impl Rebalancer<'_> {
         timeout(ANSWER_TIMEOUT, self.shards.ask(node, &Request::Probe)).await == Ok(Ok(()))
     }
 
-    async fn carry_out(&self, snapshot: &Snapshot, down: &[NodeId]) -> Result<()> {
+    /// `filled` are the incoming replicas that are to be completed now.
+    async fn carry_out(
+        &self,
+        snapshot: &Snapshot,
+        down: &[NodeId],
+        mut filled: BTreeMap<ShardId, Vec<Replica>>,
+    ) -> Result<()> {
         let (mut beginnings, mut endings) = (Vec::new(), Vec::new());
         for planned in &self.plan {
             let Some(shard) = snapshot.shard(planned.shard) else { continue };
             beginnings.extend(begin(snapshot, shard, &planned.to));
-            endings.extend(end(snapshot, shard, &planned.to, down).map(|steps| (&planned.to, steps)));
+            let mut shard = shard.clone();
+            if let Some(filled) = filled.get_mut(&shard.id) {
+                filled.retain(|replica| planned.to.contains(&replica.node));
+                shard.replicas.extend(&*filled);
+            }
+            endings.extend(end(snapshot, &shard, &planned.to, down).map(|steps| (planned, steps)));
         }
         for steps in beginnings.chunks(STEPS_AT_ONCE) {
             gate::pass("begin").await;
             self.catalog.take_steps(steps.to_vec()).await?;
         }
-        for endings in endings.chunks(STEPS_AT_ONCE) {
+        let completing = |shard, replicas: &[Replica]| {
+            Vec::from_iter(replicas.iter().map(|&replica| Step::Complete { shard, replica }))
+        };
+        if !endings.is_empty() {
             gate::pass("switch").await;
             // The catalog counts on the files of a node that has come back with an old disk, until it reports them lost.
-            let staying: BTreeSet<_> = endings.iter().flat_map(|(to, _)| to.iter().copied()).collect();
+            let staying: BTreeSet<_> = endings.iter().flat_map(|(planned, _)| planned.to.iter().copied()).collect();
             let probes = staying.into_iter().map(async |node| self.works(node).await.then_some(node));
             let working: BTreeSet<_> = join_all(probes).await.into_iter().flatten().collect();
-            let is_safe = |to: &[NodeId]| to.iter().all(|node| working.contains(node));
-            let shards: Vec<_> = endings.iter().filter(|(to, _)| is_safe(to)).map(|(_, steps)| steps.clone()).collect();
-            self.take_for_each_shard(&shards).await;
+            endings.retain(|(planned, _)| planned.to.iter().all(|node| working.contains(node)));
+            let whole = |(Move { shard, .. }, steps): &(&Move, Vec<Step>)| {
+                [completing(*shard, filled.get(shard).map_or(&[], Vec::as_slice)), steps.clone()].concat()
+            };
+            let refused = self.take_for_each_shard(&Vec::from_iter(endings.iter().map(whole))).await;
+            for (_, (planned, _)) in endings.iter().enumerate().filter(|(at, _)| !refused.contains(at)) {
+                filled.remove(&planned.shard);
+            }
         }
+        filled.retain(|_, replicas| !replicas.is_empty());
+        self.take_for_each_shard(&Vec::from_iter(filled.iter().map(|(&shard, it)| completing(shard, it)))).await;
         Ok(())
+    }
+}
+
+/// A node that may yet return is no reason to rewrite all data.
+fn wanted_cuts(snapshot: &Snapshot) -> Vec<(ShardId, Vec<u64>)> {
+    let members = snapshot.members().iter().filter(|it| it.placeable().is_some() || it.state == MemberState::Lost);
+    let nodes = Vec::from_iter(members.map(|member| EligibleNode { id: member.id, domain: &member.domain }));
+    match placement::machines_need_no_split(snapshot.shard_map(), &nodes) {
+        true => Vec::new(),
+        false => placement::cuts(snapshot.shard_map(), nodes.len()),
     }
 }
 

@@ -6,9 +6,10 @@ use std::{convert::Infallible, time::Duration};
 use catalog::{MemberState, Segment, Snapshot, Step};
 use futures::{StreamExt, stream};
 use model::{Replica, Result, Shard, ShardId, SqlState};
+use placement::REPLICAS;
 use tokio::time::sleep;
 
-use crate::{Shards, gate, place::FileId, stand_in, throttle::Pace};
+use crate::{Shards, gate, place::FileId, readiness::Readiness, stand_in, throttle::Pace};
 
 /// A look goes through the whole shard map, so a stream of commits must not cause one each.
 const REST: Duration = Duration::from_millis(200);
@@ -28,7 +29,7 @@ impl Shards {
             let latest = self.0.catalog.latest();
             // The shards that are closest to being lost go first.
             let mut replicas = self.own_replicas(&latest);
-            replicas.sort_by_key(|(shard, _)| shard.replicas.iter().filter(|it| is_there(&latest, it)).count());
+            replicas.sort_by_key(|(shard, _)| replicas_left(&latest, shard));
             let mut outcome = Ok(());
             for (shard, replica) in replicas {
                 outcome = self.repair_replica(shard.id, replica, pace).await.and(outcome);
@@ -77,13 +78,22 @@ impl Shards {
                 None => {}
             }
         }
-        if lacks_only_lost && catalog.latest().incoming(shard).contains(&replica) {
-            // Once it is ready, the next replica may go, and open transactions and bookmarks need it too.
-            self.mend(catalog.replaced_segments_for(shard, replica), false, pace).await;
-            gate::pass("complete").await;
-            catalog.take_steps(vec![Step::Complete { shard, replica }]).await?;
+        if catalog.latest().incoming(shard).contains(&replica) {
+            self.offer_replica(shard, replica, lacks_only_lost, pace).await?;
         }
         outcome
+    }
+
+    async fn offer_replica(&self, shard: ShardId, replica: Replica, is_filled: bool, pace: Pace) -> Result<()> {
+        if !is_filled {
+            return self.be_ready(shard, Readiness::Stuck(replica), false).await;
+        }
+        // Once it is ready, the next replica may go, and open transactions and bookmarks need it too.
+        self.mend(self.0.catalog.replaced_segments_for(shard, replica), false, pace).await;
+        gate::pass("complete").await;
+        let latest = self.0.catalog.latest();
+        let is_short = latest.shard(shard).is_some_and(|shard| replicas_left(&latest, shard) < REPLICAS);
+        self.be_ready(shard, Readiness::Filled(replica), is_short).await
     }
 
     /// Complete or not, stand-ins too.
@@ -124,6 +134,10 @@ pub(crate) fn is_lost(snapshot: &Snapshot, segment: &Segment) -> bool {
 pub(crate) fn has_active_holder(snapshot: &Snapshot, segment: &Segment) -> bool {
     let mut members = segment.holders.iter().filter_map(|holder| snapshot.member(holder.node));
     members.any(|member| member.state == MemberState::Active)
+}
+
+fn replicas_left(snapshot: &Snapshot, shard: &Shard) -> usize {
+    shard.replicas.iter().filter(|replica| is_there(snapshot, replica)).count()
 }
 
 fn is_there(snapshot: &Snapshot, replica: &Replica) -> bool {

@@ -62,6 +62,8 @@ pub(crate) enum Request {
     Check(FileId, Segment),
     /// The answer is a `Result<Done>`. It needs `ClusterVersion::V4`.
     Errand(Box<Errand>, Version),
+    /// The answer is a `Result<Vec<(ShardId, Readiness)>>`. It needs `ClusterVersion::V10`.
+    Readiness,
 }
 
 impl Shards {
@@ -75,6 +77,7 @@ impl Shards {
             Ok(Request::Cut(cut, replica)) => Some(model::encode(&self.cut_here(cut, *replica).await)),
             Ok(Request::Verify(release, replica)) => Some(model::encode(&self.verify_here(release, *replica).await)),
             Ok(Request::Check(file, segment)) => Some(model::encode(&self.check(*file, segment).await)),
+            Ok(Request::Readiness) => Some(model::encode(&Result::<_>::Ok(self.0.ready.all()))),
             _ => None,
         };
         if let Some(answer) = with_value {
@@ -104,7 +107,11 @@ impl Shards {
                     let symptom = self.0.transport.health().read(Monitor::symptom);
                     symptom.map_or(Ok(()), |symptom| Err(Error::unreachable(self.0.me, symptom)))
                 }
-                Request::Cut(..) | Request::Verify(..) | Request::Check(..) | Request::Errand(..) => {
+                Request::Cut(..)
+                | Request::Verify(..)
+                | Request::Check(..)
+                | Request::Errand(..)
+                | Request::Readiness => {
                     unreachable!("it was answered above")
                 }
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
@@ -230,7 +237,9 @@ impl Shards {
         let replicas = latest.shard_at(segment.hashes.0).replicas.iter();
         sources.extend(replicas.filter(|replica| !segment.holders.contains(replica)));
         sources.retain(|&replica| replica.node != self.0.me || FileId::in_replica(segment, replica) != file);
-        sources.sort_by_cached_key(|replica| self.0.is_suspect(replica.node));
+        // A machine that is being drained has all of the shards that move, and queries still need it.
+        let is_draining = |node| latest.member(node).is_some_and(|member| member.state == MemberState::Draining);
+        sources.sort_by_cached_key(|replica| (self.0.is_suspect(replica.node), is_draining(replica.node)));
 
         // A source that is unwell gets a short try, and a patient one if no other has helped.
         let mut tries = VecDeque::from_iter(sources.into_iter().map(|source| (source, false)));

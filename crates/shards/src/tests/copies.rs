@@ -444,3 +444,28 @@ async fn a_sweep_deletes_nothing_from_a_directory_that_has_taken_the_place_of_it
     let _ = node.sweep().await;
     assert!(theirs.exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_being_drained_sends_no_file_that_another_can() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    let mut segments = Vec::new();
+    for load in 0..20 {
+        segments.extend(cluster.load(0, load * 100..(load + 1) * 100).await);
+    }
+    let (outsider, replicas) = cluster.outsider_and_replicas(&segments[0]);
+    let (heir, shard, asked) = (&cluster.nodes[outsider], segments[0].shard, Arc::new(AtomicUsize::new(0)));
+    let steps = vec![Step::Drain(cluster.nodes[replicas[0]].0.me), Step::Begin { shard, node: heir.0.me }];
+    let incoming = heir.0.catalog.take_steps(steps).await.unwrap().incoming(shard)[0];
+    let (leaving, fetches) = (cluster.nodes[replicas[0]].clone(), asked.clone());
+    leaving.0.transport.serve(Service::Shards, move |_, mut channel| {
+        let fetches = fetches.clone();
+        async move {
+            let Ok(Some(request)) = channel.recv().await else { return };
+            fetches.fetch_add(usize::from(matches!(decode(&request), Ok(Request::Fetch(..)))), Relaxed);
+        }
+    });
+    for segment in &segments {
+        heir.repair(FileId::in_replica(segment, incoming), segment, Pace::Full).await.unwrap();
+    }
+    assert_eq!(asked.load(Relaxed), 0);
+}

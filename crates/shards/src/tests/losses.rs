@@ -202,7 +202,8 @@ async fn parts_keep_their_rows_through_deletes_cuts_compactions_and_sweeps_and_f
     // Parts that are back are cut like any segment.
     let shard = shard_at(at(2));
     let latest = catalog.take_steps(vec![Step::Cut { shard, at: vec![at(3)] }]).await.unwrap();
-    node.split(latest.shard(shard).unwrap(), &[at(3)], Pace::Full).await.unwrap();
+    assert_eq!(node.cut_segments(latest.shard(shard).unwrap(), &[at(3)], Pace::Full).await, Ok(true));
+    catalog.take_steps(vec![Step::Split(shard)]).await.unwrap();
     assert_ne!(shard_at(at(2)), shard_at(at(3)));
     check(11).await;
 
