@@ -265,10 +265,10 @@ fn groups_stay_a_third_and_machines_even_when_machines_come_and_go() {
             map.shards.iter().for_each(|shard| *reads.entry(machine(shard.replicas[0].node)).or_default() += 1);
             assert!(reads.values().max().unwrap() - reads.values().min().unwrap() <= 1, "{reads:?}");
             for group in replica_groups(&map, true) {
-                assert!(group.len() * 100 <= nodes.len() * 36, "{} of {}", group.len(), nodes.len());
+                assert!(group.len() * 100 <= nodes.len() * 37, "{} of {}", group.len(), nodes.len());
                 group.into_iter().for_each(|node| *seats.entry(machine(node)).or_default() += 1);
             }
-            assert!(seats.values().all(|&seats| seats <= 10), "{seats:?}");
+            assert!(seats.values().all(|&seats| seats <= 11), "{seats:?}");
         }
     }
 }

@@ -16,8 +16,8 @@ pub fn nodes_at_work(snapshot: &Snapshot, down: &[NodeId]) -> BTreeSet<NodeId> {
     snapshot.shard_map().shards.iter().flat_map(at_work).filter(|node| !down.contains(node)).collect()
 }
 
-/// The filled replicas of those domains in which no node is still receiving, since every query would wait for such a
-/// machine. One that is to relieve a node which is down or full does not wait.
+/// The filled replicas, but for those of nodes that no query uses yet, while some node of their domain is still receiving.
+/// Every query would wait for such a machine. A replica that is to relieve a node which is down or full never waits.
 pub fn completions(
     snapshot: &Snapshot,
     down: &[NodeId],
@@ -32,15 +32,16 @@ pub fn completions(
             filled.extend((readiness == Readiness::Filled(replica)).then_some((shard, replica)));
         }
     }
-    let mut receiving = BTreeSet::new();
+    let (mut receiving, mut in_use) = (BTreeSet::new(), BTreeSet::new());
     for shard in &snapshot.shard_map().shards {
         let is_receiving = |it: &&Replica| !is_out(it) && !tried.contains(&(shard.id, it.node));
         receiving.extend(snapshot.incoming(shard.id).iter().filter(is_receiving).map(domain));
+        in_use.extend(shard.replicas.iter().map(|replica| replica.node));
     }
     let mut due = BTreeMap::<_, Vec<_>>::new();
     for (shard, replica) in filled {
         let is_urgent = snapshot.shard(shard).is_some_and(|shard| shard.replicas.iter().any(is_out));
-        if is_urgent || !receiving.contains(&domain(&replica)) {
+        if is_urgent || in_use.contains(&replica.node) || !receiving.contains(&domain(&replica)) {
             due.entry(shard).or_default().push(replica);
         }
     }
