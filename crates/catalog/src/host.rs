@@ -83,11 +83,16 @@ impl Host {
                 self.node.transport.health().update(|monitor| monitor.hear_from(self.node.id, from, bulletin));
                 Answer::done(&())
             }
+            (Request::Returned(nodes), _) => {
+                self.node.transport.welcome_back(&nodes);
+                Answer::done(&())
+            }
             (Request::Leaving(queries), _) => {
                 self.node.transport.health().update(|monitor| monitor.peer_is_stopping(from, queries));
                 Answer::done(&())
             }
             (Request::Vitals, _) => Answer::done(&self.node.transport.health().read(Monitor::vitals)),
+            (Request::CoreTimes, _) => Answer::done(&self.node.core_gauge.get().and_then(|gauge| gauge())),
             (Request::TimeLink(from), _) => Answer::of(self.node.time_link(from).await),
             (Request::CopyThrough(index), _) => Answer::of(self.membership.copy_through(from, index).await),
             (Request::Ballast, _) => Answer::Done(vec![0; BALLAST_BYTES].into()),

@@ -134,6 +134,11 @@ impl<'a> Failover<'a> {
         self.roster.avoided()
     }
 
+    /// Replaces what `new` was given, before any attempt has run.
+    pub fn reconsider(&mut self, advice: Ranks, down: &[NodeId]) {
+        self.roster.reconsider(advice, down);
+    }
+
     /// The same shards have gained replicas.
     pub fn set_map(&mut self, map: ShardMap) {
         self.roster.set_map(map);
@@ -258,6 +263,12 @@ impl<'a> Failover<'a> {
     /// Whether the statement has a shard without a replica, and the return of one would still save it.
     pub fn hopes_for_a_return(&self) -> bool {
         self.outage.is_some() && self.trouble != Trouble::Hang
+    }
+
+    /// The nodes of which one must answer before another attempt can do better, and the error if none does.
+    pub fn awaited(&self) -> Option<(Vec<NodeId>, Error)> {
+        let outage = self.outage.as_ref().filter(|_| self.hopes_for_a_return())?;
+        Some((self.roster.missed(), outage.error.clone()))
     }
 
     /// Whether the error is the first news that a node in use cannot be reached.

@@ -62,6 +62,8 @@ pub(crate) enum Request {
     Check(FileId, Segment),
     /// The answer is a `Result<Done>`. It needs `ClusterVersion::V4`.
     Errand(Box<Errand>, Version),
+    /// To those that flush a table: the sender has too much of its commits after this version. It needs `ClusterVersion::V10`.
+    Crowded(TableId, Version),
     /// The answer is a `Result<Vec<(ShardId, Readiness)>>`. It needs `ClusterVersion::V10`.
     Readiness,
 }
@@ -113,6 +115,10 @@ impl Shards {
                 | Request::Errand(..)
                 | Request::Readiness => {
                     unreachable!("it was answered above")
+                }
+                Request::Crowded(table, after) => {
+                    self.0.inlining.crowded.lock().insert(table, after);
+                    Ok(())
                 }
                 Request::Loaded(table, version, rows) => self.keep_statistics(table, version, *rows).await,
             }
@@ -379,6 +385,9 @@ impl Shards {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
             memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
+            if let Some(throttle) = memory::Throttle::of_caller() {
+                channel.pace(&throttle, chunk.len()).await;
+            }
             channel.send(chunk.into()).await?;
             on_progress();
         }

@@ -21,6 +21,7 @@ use crate::{
     lineage::OF_LINEAGE,
     liveness::{Action, Liveness},
     node::TransportNode,
+    round_trips::RoundTrips,
     ticks::Active,
     writer::{self, Writer},
 };
@@ -89,6 +90,7 @@ pub struct State {
     frames_written: u32,
     frames_read: u32,
     pub liveness: Liveness,
+    pub(crate) round_trips: RoundTrips,
     /// If this is a probe: the silent connection that it asks about.
     probing_for: Option<Weak<Connection>>,
 }
@@ -269,6 +271,7 @@ impl Connection {
                 self.send_control(&mut state, Frame::empty(Kind::Pong, 0))
             }
             Kind::Pong => {
+                state.round_trips.answered();
                 if let Some(silent) = state.probing_for.take() {
                     drop(state);
                     silent.upgrade().inspect(|silent| silent.state.lock().liveness.excuse());
@@ -331,6 +334,21 @@ impl Connection {
         state.channels.is_empty() && !state.has_output()
     }
 
+    /// Waits until it has failed, or was made for one question whose answer nobody awaits any longer.
+    pub async fn until_unwanted(&self) {
+        let is_wanted = |state: &State| {
+            state.failure.is_none() && (self.peer != UNIDENTIFIED || !state.channels.is_empty() || state.watchers > 0)
+        };
+        while is_wanted(&self.state.lock()) {
+            self.changed.notified().await;
+        }
+    }
+
+    /// If the other end has been given up, or has gone with its machine's power, this draws a reset.
+    pub fn ping(&self) {
+        self.send_control(&mut self.state.lock(), Frame::empty(Kind::Ping, 0));
+    }
+
     /// Whether it shows that the link to the peer works.
     pub fn is_answering_directly(&self) -> bool {
         let state = self.state.lock();
@@ -383,7 +401,9 @@ impl Connection {
         if std::mem::take(&mut state.unhurried_frames) > 0 {
             self.changed.notify_one();
         }
-        let waiting = is_stalled || state.is_waiting();
+        // The kernel repeats a dial ever more rarely, so the next caller would wait for it long after the peer is back.
+        let is_dialing = state.dialed_at.is_some() && state.carrier.is_none() && !state.is_relayed;
+        let waiting = is_stalled || is_dialing || state.is_waiting();
         let action = state.liveness.tick(waiting);
         if action == Some(Action::GiveUp) || state.control.len() > MAX_CONTROL_FRAMES {
             drop(state);
@@ -412,13 +432,17 @@ impl Connection {
     /// The probe is anonymous, so that neither its coming nor its end is news of us to the peer.
     fn probe(self: &Arc<Self>) {
         let Some(node) = self.node.upgrade() else { return };
+        node.check_link(self);
+        // A dial is as good as a probe, and there are thousands of them while a part of the cluster is cut off.
+        if !self.has_heard() && node.health.read(|monitor| monitor.is_cut_off(self.peer)) {
+            return;
+        }
         let probe = Self::new(&node, UNIDENTIFIED, true, true);
         let mut state = probe.state.lock();
         (state.probing_for, state.watchers) = (Some(Arc::downgrade(self)), 1);
         probe.send_control(&mut state, Frame::empty(Kind::Ping, 0));
         drop(state);
         node.dial_probe(&probe, self.peer);
-        node.check_link(self);
     }
 
     /// Fails, and casts suspicion on the peer if it took waiting to find that out.

@@ -1,7 +1,10 @@
 //! Ranks the nodes for one statement. Each attempt does without all that are not well, but for the best replica of a shard
 //! that has no other.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use health::Condition;
 use model::{Assignment, Error, NodeId, ShardMap, SqlState};
@@ -112,9 +115,14 @@ pub struct Roster<'a> {
 impl<'a> Roster<'a> {
     pub fn new(map: &'a ShardMap, advice: Ranks, down: &[NodeId]) -> Self {
         let (absences, strikes, ranks, avoided) = Default::default();
-        let mut roster = Self { map: Cow::Borrowed(map), advice, absences, strikes, ranks, avoided };
-        down.iter().for_each(|&node| roster.note(node, Reason::Reported, Vec::new()));
+        let mut roster = Self { map: Cow::Borrowed(map), advice: Ranks::new(), absences, strikes, ranks, avoided };
+        roster.reconsider(advice, down);
         roster
+    }
+
+    pub fn reconsider(&mut self, advice: Ranks, down: &[NodeId]) {
+        (self.advice, self.absences) = (advice, Vec::new());
+        down.iter().for_each(|&node| self.note(node, Reason::Reported, Vec::new()));
     }
 
     pub fn set_map(&mut self, map: ShardMap) {
@@ -161,6 +169,14 @@ impl<'a> Roster<'a> {
     pub fn outage(&self) -> Option<Error> {
         let out = self.ranks.iter().filter(|(_, rank)| **rank >= Rank::Out).map(|(&node, _)| node);
         Assignment::new(&self.map, &Vec::from_iter(out)).err()
+    }
+
+    /// The replicas of all such shards.
+    pub fn missed(&self) -> Vec<NodeId> {
+        let is_out = |node: &NodeId| self.ranks.get(node) >= Some(&Rank::Out);
+        let replicas = self.map.shards.iter().map(|shard| shard.replicas.iter().map(|it| it.node));
+        let missed = BTreeSet::from_iter(replicas.filter(|nodes| nodes.clone().all(|it| is_out(&it))).flatten());
+        missed.into_iter().collect()
     }
 
     pub fn note(&mut self, node: NodeId, reason: Reason, neighbours: Vec<NodeId>) {

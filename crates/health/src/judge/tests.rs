@@ -271,6 +271,16 @@ fn quarantines_grow_while_a_node_stays_slow_and_are_forgotten_when_it_recovers()
 }
 
 #[test]
+fn a_node_that_is_outrun_is_quarantined_only_on_a_second_occasion() {
+    let mut court = Court::new(4, 1);
+    for wait in [1.0, 70.0, 5.0, 70.0, 1.0] {
+        court.judge.hear(NodeId(0), Evidence::Outrun(NodeId(1)));
+        court.pass(wait);
+    }
+    assert_eq!(court.transcript(), ["76.1 n1 Straggler", "136 n1 well", "146.1 n1 Straggler"]);
+}
+
+#[test]
 fn statements_that_ran_at_once_count_as_one_occasion() {
     let mut court = Court::new(4, 1);
     for _ in 0..3 {
@@ -371,4 +381,36 @@ fn an_overload_that_stalls_two_fifths_of_the_nodes_first_blames_nobody() {
     court.disks_stall(&Vec::from_iter(0..160), 4, 12);
     // The peers that are surveyed are drawn at random.
     crate::known_bug::may_show("no node is blamed for an overload of all", court.verdicts.is_empty());
+}
+
+/// Nodes 2 and 3, a whole domain, are cut off for 20 seconds. At first that looks like a lossy link.
+fn after_a_cut() -> Court {
+    let mut court = Court::new(12, 2);
+    court.silent = vec![NodeId(2), NodeId(3)];
+    assert_eq!(court.lose_packets(|_, of| of == 1), [2, 3]);
+    court.pass(20.0);
+    assert_eq!(court.judge.take_returned(), []);
+    court.silent.clear();
+    court.pass(1.5);
+    court.transcript();
+    court
+}
+
+#[test]
+fn a_domain_that_was_cut_off_is_announced_as_back_and_its_link_is_not_blamed() {
+    let mut court = after_a_cut();
+    assert_eq!(court.judge.take_returned(), [NodeId(2), NodeId(3)]);
+    court.lose_packets(|_, of| of == 1);
+    court.pass(2.5);
+    assert_eq!((court.judge.verdicts(), court.judge.take_returned()), (BTreeMap::new(), vec![]));
+}
+
+#[test]
+fn a_node_that_was_cut_off_gets_nobody_named_as_silent() {
+    let mut court = after_a_cut();
+    // It is only too busy to answer within its hearing.
+    court.silent = vec![NodeId(7)];
+    court.judge.hear(NodeId(2), Evidence::Silent(vec![NodeId(7)]));
+    court.pass(1.0);
+    assert_eq!(court.transcript(), [""; 0]);
 }
