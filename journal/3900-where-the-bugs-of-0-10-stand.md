@@ -61,7 +61,6 @@ No benchmark has compared this release with 0.9. These should come first:
 - **Answers:** `ATTACH` during an upgrade does not mark earlier states.
 - **Rights:** narrowing a grant to the column in use fails the commit.
   A console's token is good again after `NOLOGIN` and `LOGIN`. `CLOSE ALL` leaves portals. A padded `CREATE SCHEMA AUTHORIZATION` is cut in the audit record.
-  `what_a_role_may_not_see_changes_none_of_its_answers_and_errors` failed once in some twenty runs on a crowded host, and its message was lost. By its log it was at one of five statements, among them an `EXPLAIN ANALYZE` and a reading of `shardline.tables`.
 - **Recovery:** changes of resource groups, subscriptions and schemas' comments do not wait for a standby. The values that a recovery skips can use up a sequence. `Appoint` has no expiry.
 - **Transport:** two fixes now deal with a connection whose peer never named itself: an extra frame, and a ping at a restart. One may do.
 - **Disks:** 47 MB of clones and history filled disks of 400 MB, which did not heal. A restore that fills the disks gives up history.

@@ -6,7 +6,7 @@ use tokio_postgres::SimpleQueryMessage;
 
 use super::random::expanded;
 use crate::{
-    harness::{Client, Cluster, patiently},
+    harness::{Client, Cluster, eventually, patiently},
     users::log_in,
 };
 
@@ -171,7 +171,17 @@ async fn what_a_role_may_not_see_changes_none_of_its_answers_and_errors() {
     let mut answered = 0;
     for _ in 0..STATEMENTS {
         let sql = expanded("$STATEMENT".into(), CHOICES, random);
-        let (one, other) = tokio::join!(seen(&first, &sql), seen(&second, &sql));
+        let both = async || tokio::join!(seen(&first, &sql), seen(&second, &sql));
+        let (mut one, mut other) = both().await;
+        // A table has no skew until its rows are flushed, which each cluster does at a moment of its own.
+        let is_flushed = |seen: &Result<Vec<String>, String>| !format!("{seen:?}").contains("None");
+        if sql.contains("shard_skew") && is_flushed(&one) != is_flushed(&other) {
+            eventually("both have flushed", async || {
+                (one, other) = both().await;
+                is_flushed(&one) && is_flushed(&other)
+            })
+            .await;
+        }
         assert_eq!(one, other, "{sql}");
         let is_expected = |error: &String| ["22003", "42501", "0A000", "21000"].contains(&&error[..5]);
         assert!(one.as_ref().err().is_none_or(is_expected), "{sql}: {one:?}");
