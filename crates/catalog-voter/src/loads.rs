@@ -7,6 +7,7 @@ use catalog_copy::{node::CatalogNode, protocol::Request};
 use catalog_state::MemberState;
 use futures::{StreamExt, stream};
 use health::Evidence;
+use itertools::Itertools;
 use model::ClusterVersion;
 use timeouts::LOADS_EVERY;
 use tokio::time::{MissedTickBehavior, interval};
@@ -17,10 +18,14 @@ use crate::{
     voter::{Office, Voter},
 };
 
+/// While some machines shed work, the log says so once in this many rounds.
+const LOGGED_EVERY: usize = 10;
+
 impl Voter {
     pub(super) async fn balance_machines(&self, node: &CatalogNode) -> Infallible {
         let mut rounds = interval(LOADS_EVERY);
         rounds.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut shedding_rounds = 0;
         loop {
             rounds.tick().await;
             if !self.office.lock().balancer.begin_round() || node.core_gauge.get().is_none() {
@@ -40,6 +45,15 @@ impl Voter {
             let ask = async |(host, id)| (host, id, call(node, id, &Request::CoreTimes, LOADS_EVERY).await.flatten());
             let answers: Vec<_> = stream::iter(asked).map(ask).buffer_unordered(CONCURRENT_CALLS).collect().await;
             self.office.lock().balancer.end_round(answers);
+            let loads = self.office.lock().balancer.loads();
+            shedding_rounds += usize::from(!loads.is_empty());
+            if !loads.is_empty() && shedding_rounds % LOGGED_EVERY == 0 {
+                let shedding = loads.iter().filter(|load| load.shed_percent > 0);
+                let list = shedding
+                    .map(|it| format!("{} ({}% busy) {}%", it.host, it.busy_percent, it.shed_percent))
+                    .join(", ");
+                tracing::info!("queries read a share of these machines' shards elsewhere: {list}");
+            }
         }
     }
 }
