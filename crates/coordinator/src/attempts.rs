@@ -153,6 +153,8 @@ impl Run {
             Work::Query(query, goal) => {
                 let (ticket, kept) = self.admit(self.plan(query, goal, avoided)?).await?;
                 let wanted_back = ticket.wanted_back();
+                let anew = retries.begin_anew(self, work).boxed().await.filter(|anew| anew != avoided);
+                let (kept, avoided) = (kept.filter(|_| anew.is_none()), anew.as_deref().unwrap_or(avoided));
                 if kept.is_none() && self.totals.attempts == 0 && !self.derived.are_given_up {
                     self.catch_up_with_derived(query);
                 }
@@ -209,8 +211,8 @@ impl Run {
                 &self.scope.node.governor,
                 planned.planner.writes(),
             );
-            planned.replica_group().into_iter().for_each(|group| self.ticket.expect_in_group(group));
         }
+        self.ticket.expect_in_group(planned.replica_group());
         let (place, kept_for) = self.place_for_plan(rows_per_node);
         let mut admitted = pin!(self.wait_for_ticket(rows_per_node, false));
         if let Ok(ticket) = timeout(kept_for, &mut admitted).await {

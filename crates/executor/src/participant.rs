@@ -60,12 +60,15 @@ impl Participant {
         account: Account,
         listings: Option<Reservation>,
     ) -> Result<Arc<Self>> {
-        let assignment = node.assignments(&snapshot, &terms.avoided)?.within(terms.replica_group)?;
+        let assignment = node.assignments(&snapshot, &terms.avoided)?.named(&terms.owners)?;
         node.shards.suspect(&terms.avoided);
         if terms.class == Class::Short {
             node.governor.note_short_statement();
         }
         let priority = if terms.write.is_some() { Priority::Background } else { Priority::Foreground };
+        if priority == Priority::Foreground && terms.class == Class::Short {
+            node.governor.throttle().note_foreground();
+        }
         let participant = Arc::new(Self {
             node: node.clone(),
             exchanges: node
@@ -95,9 +98,10 @@ impl Participant {
         Some(Pace { node: self.me(), slowdown, has_spilled: self.account.spilled_bytes() > 0 })
     }
 
-    /// Whether the node owns shards, and other replicas could take all of them.
-    pub fn can_do_without(&self, node: NodeId) -> bool {
+    /// Whether a slow node owns shards, and other replicas could take all of them. On a crowded machine, the next would be as slow.
+    pub fn is_worth_leaving(&self, node: NodeId) -> bool {
         self.assignment.owners().contains(&node)
+            && !self.node.catalog.machine_loads().is_some_and(|loads| self.snapshot.is_on_crowded_machine(node, &loads))
             && Assignment::new(self.snapshot.shard_map(), &[&self.terms.avoided[..], &[node]].concat()).is_ok()
     }
 

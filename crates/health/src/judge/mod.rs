@@ -65,10 +65,16 @@ impl Judge {
         let now = self.now;
         match evidence {
             Evidence::Failed(nodes) => nodes.into_iter().for_each(|node| self.reachability.suspect(node)),
+            // It has found everybody silent, and its complaints arrive when the leader is too busy for a fair hearing.
+            Evidence::Silent(nodes) if self.was_away(from) => self.hear(from, Evidence::Failed(nodes)),
             Evidence::Silent(nodes) => nodes.into_iter().for_each(|node| self.reachability.accuse_of_silence(node)),
-            Evidence::PacketLoss(nodes) => self.links.complain(from, &nodes, now),
+            Evidence::PacketLoss(mut nodes) => {
+                // What was sent to a node while it was away still waits for TCP's next try.
+                nodes.retain(|&node| !self.reachability.has_just_returned(node));
+                self.links.complain(from, &nodes, now)
+            }
             Evidence::Late { nodes, took } => self.stragglers.complain(&nodes, took, self.member_count, now),
-            Evidence::Outrun(node) => self.stragglers.quarantine(node, self.member_count, now),
+            Evidence::Outrun(node) => self.stragglers.accuse(node, self.member_count, now),
             Evidence::Vitals(readings) => self.progress.hear(from, readings, now),
             Evidence::Starting => {
                 self.reachability.clear(from);
@@ -88,6 +94,10 @@ impl Judge {
         }
     }
 
+    fn was_away(&self, node: NodeId) -> bool {
+        self.reachability.down_for(node, self.now).is_some() || self.reachability.has_just_returned(node)
+    }
+
     /// A statement has started. Complaints of lateness are weighed against these.
     pub fn count_statement(&mut self) {
         self.stragglers.count_statement();
@@ -97,6 +107,7 @@ impl Judge {
         // After a pause or a lost link, a node needs a moment to learn what it has missed.
         if has_answered && self.reachability.down_for(node, self.now) >= Some(NOTICE_LASTS) {
             self.hear(node, Evidence::Behind);
+            self.links.acquit(node, self.now);
         }
         self.reachability.checked(node, has_answered, self.now);
     }
@@ -142,6 +153,11 @@ impl Judge {
         }
         self.published = (unwell.clone(), self.now);
         Some(Bulletin { silent, lossy, unwell, advancing: self.progress.take_advancing() })
+    }
+
+    /// The nodes that answer again, of which all should be told.
+    pub fn take_returned(&mut self) -> Vec<NodeId> {
+        self.reachability.take_returned()
     }
 
     /// Of all nodes that have one. A node gets the gravest that applies.
