@@ -169,7 +169,7 @@ impl AdmissionTicket {
     /// For a load. If it finds no short ticket, it also queues among the heavy statements from the end of `after` on, and
     /// takes whichever ticket comes first. A large cluster has more of those for loads than it has short ones in all.
     pub async fn wait_in_both_lines(&mut self, after: impl Future<Output = ()>) -> Result<&Ticket> {
-        let (catalog, claim, class) = (self.catalog.clone(), self.claim(Class::Heavy, true), self.class_for(0.0));
+        let (catalog, claim, class) = (self.catalog.clone(), self.claim(Class::Heavy, true, None), self.class_for(0.0));
         let heavy = tokio::select! {
             biased;
             outcome = self.wait(class, true) => outcome.map(|_| None)?,

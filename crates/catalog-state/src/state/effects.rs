@@ -26,7 +26,7 @@ pub struct Begun {
 }
 
 /// Those of the last command. It is no part of the state.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct LastBegun(pub Option<Begun>);
 
 impl PartialEq for LastBegun {
