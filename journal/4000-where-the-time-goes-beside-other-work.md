@@ -7,6 +7,8 @@ On one machine all nodes share the same cores and a link without a queue, so onl
 whether a full machine sheds work, and how a cluster recovers from the cut of a fifth of its machines.
 The smallest cluster that answers this is that of the earlier runs: 50 machines of 2 cores, 6 more that join, and two for the clients and DuckDB.
 
+The same cluster is needed again once the changes are in, since their control loops were tuned on a model that has no tunnels and no distance, and last for 0.9 and 0.10 in turn.
+
 ## Before
 
 One run of 974fe068, which has the bug fixes of 0.10 and none of its work on speed: Larkspur at 69 GB, seed 41, on 400 nodes of 128 MiB and one thread, eight on each machine.
