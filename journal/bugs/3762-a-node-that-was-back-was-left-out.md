@@ -8,6 +8,6 @@
 
 **Fix.** A node that hears a peer's name answers with its own at once. Answering at the next tick did not help when the power went within that half second. The first guess was that inner nodes of a stage's tree pass it on before they have caught up with the catalog, but eight nodes have no inner ones. That can still happen on a large cluster.
 
-**Test.** `a_connection_that_has_carried_only_one_way_messages_ends_with_its_peers_process` in the transport. A join in the simulation did not show it.
+**Test.** `a_connection_that_has_carried_only_one_way_messages_ends_with_its_peers_process` in the transport. A join in the simulation did not show it. The ping of 3851 has since replaced this fix and its test: see [4210](../4210-when-a-large-cut-heals.md).
 
 **Cost.** One small packet for each such connection. Older builds know the frame.
