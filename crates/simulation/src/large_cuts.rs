@@ -20,7 +20,7 @@ struct Cut {
 }
 
 impl Cut {
-    /// All nodes have talked to each other, and the cut has lasted for 40 seconds, with clients on the voters' side.
+    /// All nodes have talked to each other, and the cut has just begun.
     fn new(seed: u64, root: &Path) -> Self {
         let mut cluster = Cluster::found_without_repair(seed, root, MACHINES);
         let history = History::start(&mut cluster);
@@ -35,13 +35,18 @@ impl Cut {
             cut.cluster.execute(machine, &shuffle("earlier")).unwrap();
         }
         cut.cluster.isolate(&cut.far);
-        for turn in 0..80 {
-            let machine = cut.near[turn % cut.near.len()];
-            cut.history.read(&mut cut.cluster, machine);
-            cut.cluster.submit(machine, &shuffle("meanwhile"));
-            cut.cluster.run_for(STEP);
-        }
         cut
+    }
+
+    /// Forty seconds with clients on the voters' side.
+    fn last(mut self) -> Self {
+        for turn in 0..80 {
+            let machine = self.near[turn % self.near.len()];
+            self.history.read(&mut self.cluster, machine);
+            self.cluster.submit(machine, &shuffle("meanwhile"));
+            self.cluster.run_for(STEP);
+        }
+        self
     }
 
     /// The most that a statement with this label has needed.
@@ -77,9 +82,7 @@ impl Cut {
             let (ended, outcome) = reply.get().unwrap();
             assert!(outcome.is_ok() && *ended - sent < PROMPT, "{:?} after {began:?}: {outcome:?}", (sent, ended));
         }
-        // One that meets the cut, one that finds a shard without a replica, and one once that is back.
-        let attempts = ["meanwhile", "later"].map(|label| self.most_attempts(label));
-        assert!(matches!(attempts, [..=3, 1]), "{attempts:?}");
+        assert_eq!(self.most_attempts("later"), 1);
         self.history.check();
     }
 }
@@ -90,9 +93,22 @@ fn shuffle(label: &str) -> String {
 }
 
 #[test]
-fn statements_wait_out_a_large_cut_without_working_in_vain_and_later_ones_meet_no_dead_connection() {
-    Runner::new(0..2).expect_no_failure(|seed, root| {
+fn a_statement_that_waits_for_a_replica_makes_no_further_attempts() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
         let mut cut = Cut::new(seed, root);
+        cut.cluster.run_for(PROMISED_ERROR);
+        let error = cut.cluster.execute(cut.near[1], &shuffle("alone")).unwrap_err();
+        assert!(error.message.contains("no reachable replica"), "{error:?}");
+        cut.cluster.heal();
+        cut.cluster.await_all_up();
+        assert_eq!(cut.most_attempts("alone"), 1);
+    });
+}
+
+#[test]
+fn statements_go_on_when_a_large_cut_heals_and_later_ones_meet_no_dead_connection() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cut = Cut::new(seed, root).last();
         cut.cluster.heal();
         cut.recovers();
     });
@@ -102,7 +118,7 @@ fn statements_wait_out_a_large_cut_without_working_in_vain_and_later_ones_meet_n
 #[test]
 fn links_that_return_one_by_one_after_a_large_cut_are_not_gone_around() {
     Runner::new(0..2).expect_no_failure(|seed, root| {
-        let mut cut = Cut::new(seed, root);
+        let mut cut = Cut::new(seed, root).last();
         for round in 0..4 {
             cut.cluster.network().cuts.retain(|(one, other)| (one + other) % 4 > round);
             cut.cluster.run_for(if round < 3 { 4 * STEP / 3 } else { Duration::ZERO });
