@@ -58,3 +58,4 @@ mod streams;
 mod system;
 mod unfit;
 mod views;
+mod wide_flushes;

@@ -11,6 +11,7 @@ use crate::{
     ScanRequest, SegmentFile,
     chunk_reader::{ChunkReader, PageSource, Selection},
     column_cache::Place,
+    id_filter::DroppedRows,
     index::{Chunk, Group},
     prune::Holds,
     request::{Check, Condition},
@@ -31,6 +32,7 @@ pub(crate) struct GroupReader<'a> {
     request: &'a ScanRequest,
     group: &'a Group,
     file: &'a SegmentFile,
+    dropped_rows: &'a DroppedRows,
     /// One for each of the request's columns, but for ids that are not stored and columns that were added since.
     chunks: Vec<Option<ChunkReader<'a>>>,
     /// The conditions that the group's bounds leave open, with their answer for each entry of a dictionary once known.
@@ -44,6 +46,7 @@ impl<'a> GroupReader<'a> {
         group: &'a Group,
         file: &'a SegmentFile,
         place: Option<Place<'a>>,
+        dropped_rows: &'a DroppedRows,
     ) -> Result<Option<Self>> {
         // Whoever rewrote such a segment would lose a column.
         if file.own_columns(group.chunks.len()) > file.table_columns {
@@ -72,7 +75,14 @@ impl<'a> GroupReader<'a> {
             let at = stored_at(file, group, position)?;
             Some(ChunkReader::new(ty, &group.chunks[at], is_tested, place.map(|place| place.of_chunk(at))))
         };
-        Ok(Some(Self { request, group, file, chunks: request.columns.iter().enumerate().map(reader).collect(), open }))
+        Ok(Some(Self {
+            request,
+            group,
+            file,
+            dropped_rows,
+            chunks: request.columns.iter().enumerate().map(reader).collect(),
+            open,
+        }))
     }
 
     /// The rows to read at once, so that even the widest of them make a batch of at most `BATCH_BYTES`.
@@ -134,6 +144,13 @@ impl<'a> GroupReader<'a> {
             let position = self.group.first_row + selection.range.start as u64;
             return Ok(on_all_rows(filter.passes_run(self.file, position, all.rows)));
         }
+        let question = match &condition.check {
+            Check::Ids(filter) => filter.question(self.file, self.group, all.range.clone()),
+            _ => None,
+        };
+        if let Some(dropped) = question.clone().and_then(|question| self.dropped_rows.get(question)) {
+            return Ok(on_all_rows(!&mask_of(all.rows, dropped.iter().copied())));
+        }
         if let (Check::Expr(compiled), &[input], false) = (&condition.check, &condition.inputs[..], condition.guarded)
             && let Some(chunk) = &mut self.chunks[input]
             && let Some(dictionary) = chunk.dictionary_of_all_rows(source)?
@@ -168,6 +185,9 @@ impl<'a> GroupReader<'a> {
                 passed
             }
         };
+        if let Some(question) = question.filter(|_| rows.picked().is_none()) {
+            question.note(&passed, self.dropped_rows);
+        }
         Ok(match rows.picked() {
             None => on_all_rows(passed),
             Some(picked) => mask_of(all.rows, vectors::gather(picked, &form::positions(&passed)).into_iter()),

@@ -1,9 +1,13 @@
 //! A condition on the ids of rows. It is exact, unlike a runtime filter.
 //!
 //! Inlined deletions change with every commit, so a bit for each row of each segment, as vectors get, would be out of date
-//! before it was used again. A scan instead tests the rows that its cheap conditions have left.
+//! before it was used again. A scan instead tests the rows that its cheap conditions have left. Where it has tested all
+//! rows of a group, it notes which it dropped, for as long as the same ids lie within the group's bounds.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    ops,
+    sync::{Arc, OnceLock},
+};
 
 use arrow::{
     array::{AsArray, BooleanBufferBuilder, RecordBatch},
@@ -12,9 +16,10 @@ use arrow::{
 };
 use model::{RowId, RowIds, SegmentKind, Type, Value, Version, form::flatten, schema_of};
 use statistics::Range;
+use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{
-    ScanRequest, SegmentFile,
+    Fingerprint, ScanRequest, SegmentFile,
     index::Group,
     prune::{Holds, Test},
     request::{Check, Condition},
@@ -25,6 +30,29 @@ const SIEVE_BITS_PER_ID: usize = 64;
 
 /// Ids in their order, each with the version that deleted its row.
 pub type DeletedIds = Arc<Vec<(RowId, Version)>>;
+
+/// With more ids than one for so many rows, their digest costs about as much as a test of the rows.
+const DIGESTED_ONE_IN: usize = 4;
+
+/// The positions of the rows that a filter has dropped from a run of a segment's rows.
+pub(crate) type DroppedRows = memory::Cache<Question, Arc<[u32]>>;
+
+/// A run of rows in a file that stores their ids, and a digest of the deleted ids that may be among those.
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub(crate) struct Question {
+    file: Fingerprint,
+    rows: ops::Range<u64>,
+    ids: u128,
+}
+
+impl Question {
+    /// Keeps the answer, and gives it.
+    pub fn note(self, passed: &BooleanBuffer, known: &DroppedRows) -> Arc<[u32]> {
+        let dropped = Arc::<[u32]>::from(model::form::positions(&!passed));
+        known.replace(self, dropped.clone(), 2 * size_of::<(Self, Arc<[u32]>)>() + size_of_val(&dropped[..]));
+        dropped
+    }
+}
 
 pub struct IdFilter {
     /// In order, and without overlaps. They are made from `deleted` once there are many rows to test.
@@ -103,6 +131,20 @@ impl IdFilter {
             }
         }
         passed.finish()
+    }
+
+    /// What decides which of these rows of the group pass. None if the answer is not worth keeping.
+    pub(crate) fn question(&self, file: &SegmentFile, group: &Group, rows: ops::Range<usize>) -> Option<Question> {
+        let named = self.within(ids_of(file, group).unwrap_or(file.ids));
+        if self.passes_named || file.kind != SegmentKind::Compacted || named.len() * DIGESTED_ONE_IN > rows.len() {
+            return None;
+        }
+        let mut digest = Xxh3Default::new();
+        for RowIds { first, .. } in named {
+            digest.update(&(u128::from(first.write) << 64 | u128::from(first.number)).to_le_bytes());
+        }
+        let rows = group.first_row + rows.start as u64..group.first_row + rows.end as u64;
+        Some(Question { file: file.fingerprint, rows, ids: digest.digest128() })
     }
 
     pub(crate) fn holds(&self, file: &SegmentFile, group: &Group) -> Holds {

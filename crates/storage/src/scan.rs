@@ -63,6 +63,7 @@ pub struct Scanner {
     indexes: Arc<Cache<Fingerprint, (Arc<Index>, PathDigest)>>,
     /// Which rows of a segment are live.
     live: Arc<Cache<Files, Arc<BooleanBuffer>>>,
+    dropped_rows: Arc<crate::id_filter::DroppedRows>,
     /// The key hash of each row in a file of any keys, by the positions of the key.
     key_hashes: Arc<Cache<within::Keyed, Arc<[u64]>>>,
     /// By the column's position.
@@ -165,6 +166,7 @@ impl Scanner {
         Self {
             indexes: Arc::new(Cache::new(cache_bytes, account)),
             live: Arc::new(Cache::new(cache_bytes, account)),
+            dropped_rows: Arc::new(Cache::new(cache_bytes / 8, account)),
             key_hashes: Arc::new(Cache::new(cache_bytes, account)),
             key_indexes: HotCache::new(pool_bytes / KEY_INDEXES_ONE_IN, account),
             pages: HotCache::new(pool_bytes / PAGES_ONE_IN, account),
@@ -441,7 +443,7 @@ fn worker(work: Arc<Work>, account: Account) -> Batches {
             let (_, (pages, index)) = current.insert((source.position, opened));
             let place = cached.as_deref().map(|cached| work.scanner.columns.place(cached, group));
             let group = &index.groups[group];
-            let Some(mut reader) = GroupReader::new(&work.request, group, &source.file, place)? else { continue };
+            let Some(mut reader) = GroupReader::new(&work.request, group, &source.file, place, &work.scanner.dropped_rows)? else { continue };
             let wanted = wanted.as_deref();
             let (group_bytes, other_bytes) = (reader.memory_bytes(), output.bytes + wanted.map_or(0, |bits| bits.len() / 8));
             let mut turn = None;

@@ -23,6 +23,7 @@ use tempfile::TempDir;
 
 use crate::{index::Index, index::Summary, *};
 
+mod deleted_ids;
 mod joins;
 
 const TYPES: [Type; 16] = [

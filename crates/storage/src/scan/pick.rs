@@ -7,7 +7,8 @@
 use std::{ops::Range, sync::Arc};
 
 use arrow::{
-    array::{Array, ArrayRef, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array},
+    array::{Array, ArrayRef, BooleanBufferBuilder, Int64Array, RecordBatch, RecordBatchOptions, UInt32Array},
+    buffer::BooleanBuffer,
     compute::{concat, interleave},
     datatypes::SchemaRef,
 };
@@ -17,14 +18,19 @@ use model::{BATCH_BYTES, BATCH_ROWS, Error, Result, SqlState, Type, form::flatte
 
 use super::{Source, Work};
 use crate::{
+    IdFilter,
     chunk_reader::{ChunkReader, PageSource, Selection},
     group_reader::{chunk, mask_of},
     index::{Chunk, Index, Page},
-    request::Check,
+    prune::Holds,
+    request::{Check, Condition},
 };
 
 /// A page is kept decoded from its second use on. Decoding all of it costs about twice as much as a few of its rows.
 const PAGE_COST_READS: u64 = 2;
+
+/// With so many rows of each group on average, it pays to find out once which of its rows a filter of ids drops.
+const MANY_ROWS: usize = 16;
 
 /// Rows that wait to become a batch, in the order of the scan.
 #[derive(Default)]
@@ -120,11 +126,11 @@ impl Reader<'_> {
     fn read(mut self) -> Result<Option<RecordBatch>, Setback> {
         let request = &*self.work.request;
         for condition in &request.conditions {
-            let batch = self.batch(&condition.inputs, &condition.schema)?;
             let kept = match &condition.check {
-                Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
-                Check::Ids(filter) => filter.passes(&batch),
-                Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
+                Check::Ids(filter) if self.rows.len() >= MANY_ROWS * self.groups.len() => {
+                    self.pass_by_groups(filter, condition)?
+                }
+                _ => self.pass(condition)?,
             };
             let kept_rows = kept.count_set_bits();
             if kept_rows == 0 {
@@ -140,6 +146,41 @@ impl Reader<'_> {
             }
         }
         self.batch(&request.delivered, &request.schema).map(Some)
+    }
+
+    fn pass(&mut self, condition: &Condition) -> Result<BooleanBuffer, Setback> {
+        let batch = self.batch(&condition.inputs, &condition.schema)?;
+        Ok(match &condition.check {
+            Check::Expr(compiled) => compiled.select(&batch)?.values().clone(),
+            Check::Ids(filter) => filter.passes(&batch),
+            Check::RuntimeFilter(runtime_filter, _) => runtime_filter(batch.columns()),
+        })
+    }
+
+    /// As `pass`, but it reads stored ids only of the groups whose dropped rows are not known.
+    fn pass_by_groups(&self, filter: &IdFilter, condition: &Condition) -> Result<BooleanBuffer, Setback> {
+        let (work, groups, mut passed) = (self.work, self.groups, BooleanBufferBuilder::new(self.rows.len()));
+        let pass =
+            |rows| Reader { work, groups, rows, columns: vec![None; self.columns.len()], open: None }.pass(condition);
+        for rows in self.rows.chunk_by(|one, next| one.group == next.group) {
+            let (source, index, at) = &groups[rows[0].group as usize];
+            let (file, group) = (&*source.file, &index.groups[*at]);
+            if matches!(filter.holds(file, group), Holds::Always) {
+                passed.append_n(rows.len(), true);
+            } else if let Some(question) = filter.question(file, group, 0..group.rows) {
+                let dropped = match work.scanner.dropped_rows.get(question.clone()) {
+                    Some(dropped) => dropped,
+                    None => {
+                        let all = (0..group.rows as u32).map(|within| Row { within, ..rows[0] });
+                        question.note(&pass(all.collect())?, &work.scanner.dropped_rows)
+                    }
+                };
+                rows.iter().for_each(|row| passed.append(dropped.binary_search(&row.within).is_err()));
+            } else {
+                passed.append_buffer(&pass(rows.to_vec())?);
+            }
+        }
+        Ok(passed.finish())
     }
 
     fn batch(&mut self, columns: &[usize], schema: &SchemaRef) -> Result<RecordBatch, Setback> {
