@@ -59,3 +59,4 @@ mod streams;
 mod system;
 mod unfit;
 mod views;
+mod wide_flushes;
