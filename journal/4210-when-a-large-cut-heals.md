@@ -53,7 +53,7 @@ The leader's machine, and another one, also lost power for 15 seconds in the mod
 ## Wrong guesses
 
 - TCP's backoff on old connections is a small part, since a silent one is given up after 3.5 seconds. It mattered for *dials* that nobody waited for, which now count as waiting.
-- The feed and the repairs did not show in the trace.
+- The feed and the repairs cost little here. The far side may read its part of the catalog anew after the heal, but that part was small.
 - The first threshold for "a part is cut off" was nine silent peers. An idle node on the far side knows only of the five voters, and it still took detours in the simulation.
 
 ## Costs

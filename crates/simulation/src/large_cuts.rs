@@ -133,3 +133,26 @@ fn links_that_return_one_by_one_after_a_large_cut_are_not_gone_around() {
         }
     });
 }
+
+#[test]
+fn a_query_that_has_waited_for_its_ticket_goes_by_the_verdicts_of_that_time() {
+    const QUERY: &str = "SELECT max(n) FROM t";
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let mut cluster = Cluster::found(seed, root, 5);
+        cluster.execute(1, "CREATE TABLE t AS SELECT n FROM generate_series(1, 3000) n; ANALYZE").unwrap();
+        cluster.run_for(PROMISED_DELAY);
+        // The first queries wait for this node, for less time than it takes to find it silent, and the others for their tickets.
+        cluster.set_paused(4, true);
+        let heavy = format!("SET shardline.reuse = off; SET shardline.size_scale = 1000000; {QUERY}");
+        let replies = [(); 24].map(|()| cluster.submit(1, &heavy));
+        cluster.run_for(STEP);
+        cluster.kill(5);
+        // It is short, and so passes them. It has the leader find the node down.
+        cluster.submit(2, "SELECT min(n) FROM t");
+        cluster.run_for(4 * STEP);
+        cluster.set_paused(4, false);
+        replies.iter().for_each(|reply| assert_eq!(cluster.await_reply(reply).unwrap(), [[Value::Int(3000)]]));
+        let spared = format!("SELECT 1 FROM shardline.queries WHERE query = '{QUERY}' AND attempts = 1 AND nodes = 4");
+        assert!(!cluster.execute(1, &spared).unwrap().is_empty(), "each has had to meet the dead node");
+    });
+}

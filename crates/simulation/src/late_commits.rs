@@ -81,3 +81,24 @@ fn other_nodes_compare_deletions_for_a_commit_whose_own_disk_hangs() {
         assert_eq!(cluster.execute(1, "SELECT count(*) FROM t").unwrap(), [[Value::Int(rows)]]);
     });
 }
+
+/// The seeds go through the clients, and the moments of the write at which the leader's domain is cut off.
+#[test]
+fn a_commit_that_is_under_way_waits_no_longer_for_a_failure_domain_than_for_a_node() {
+    Runner::new(24..36).expect_no_failure(|seed, root| {
+        let (mut cluster, domain) = (Cluster::found_with(seed, root, 9, 0, 3), [1, 4, 7]);
+        let mut history = History::start(&mut cluster);
+        cluster.run_for(PROMISED_DELAY);
+        let client = cluster.machines_but(&domain)[seed as usize % 6];
+        let (sent, reply) = (cluster.now(), history.write(&mut cluster, client));
+        cluster.run_for(Duration::from_millis(seed / 6 % 8 * 5));
+        cluster.isolate(&domain);
+        cluster.await_reply(&reply).unwrap();
+        let waited = reply.get().unwrap().0 - sent;
+        cluster.note(format_args!("it waited {waited:.2?}"));
+        known_bug::may_show(
+            "a commit under way waits at most 5 seconds for a failure domain",
+            waited <= PROMISED_DELAY,
+        );
+    });
+}
