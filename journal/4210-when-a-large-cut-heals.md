@@ -34,7 +34,7 @@ At 6,000 joins an hour, which takes half of the cores. Waits are the median and 
 | 20 to 25 | 3.0, 5.1 | 0.2, 0.3 | 0.2, 0.4 |
 | Joins answered in the first 5 seconds | 9 | 17 | 18 |
 
-The last run had no detour, and lost one attempt to a reset. The table above is from a run at 12,000 an hour, but for the quarantines. The changes were measured together: only the counts there tell them apart.
+The last run had no detour, and lost one attempt to a reset. A repeat of it was worse at first: 8.5 and 9.9, then 4.6 and 6.6, then 0.2 and 1.8. The table above is from a run at 12,000 an hour, but for the quarantines. The changes were measured together: only the counts there tell them apart.
 
 **What is left is the backlog.** Statements wait up to 20 seconds for a replica, so that much work is due at the heal. At half of the capacity it takes about 12 seconds to clear, with full cores.
 

@@ -144,7 +144,13 @@ impl Shards {
             }
         });
         if is_material {
-            let _ = timeout(PUBLISH_WAIT, report).await;
+            // The write may have waited for a silent node already, and the keeper would have to find that one out anew.
+            let meets_a_fault = self.0.transport.health().until(|monitor| monitor.silent().pop());
+            tokio::select! {
+                biased;
+                _ = timeout(PUBLISH_WAIT, report) => {}
+                _ = meets_a_fault => {}
+            }
         }
     }
 

@@ -85,7 +85,7 @@ fn other_nodes_compare_deletions_for_a_commit_whose_own_disk_hangs() {
 /// The seeds go through the clients, and the moments of the write at which the leader's domain is cut off.
 #[test]
 fn a_commit_that_is_under_way_waits_no_longer_for_a_failure_domain_than_for_a_node() {
-    Runner::new(24..36).expect_no_failure(|seed, root| {
+    Runner::new(0..48).expect_no_failure(|seed, root| {
         let (mut cluster, domain) = (Cluster::found_with(seed, root, 9, 0, 3), [1, 4, 7]);
         let mut history = History::start(&mut cluster);
         cluster.run_for(PROMISED_DELAY);
@@ -95,10 +95,6 @@ fn a_commit_that_is_under_way_waits_no_longer_for_a_failure_domain_than_for_a_no
         cluster.isolate(&domain);
         cluster.await_reply(&reply).unwrap();
         let waited = reply.get().unwrap().0 - sent;
-        cluster.note(format_args!("it waited {waited:.2?}"));
-        known_bug::may_show(
-            "a commit under way waits at most 5 seconds for a failure domain",
-            waited <= PROMISED_DELAY,
-        );
+        assert!(waited <= PROMISED_DELAY, "{waited:?}");
     });
 }
