@@ -34,7 +34,7 @@ At 6,000 joins an hour, which takes half of the cores. Waits are the median and 
 | 20 to 25 | 3.0, 5.1 | 0.2, 0.3 | 0.2, 0.4 |
 | Joins answered in the first 5 seconds | 9 | 17 | 18 |
 
-The last run had no detour, and lost one attempt to a reset. The table above is from a run at 12,000 an hour, but for the quarantines. The changes were measured together: only the counts there tell them apart.
+The last run had no detour, and lost one attempt to a reset. A repeat of it was worse at first: 8.5 and 9.9, then 4.6 and 6.6, then 0.2 and 1.8. The table above is from a run at 12,000 an hour, but for the quarantines. The changes were measured together: only the counts there tell them apart.
 
 **What is left is the backlog.** Statements wait up to 20 seconds for a replica, so that much work is due at the heal. At half of the capacity it takes about 12 seconds to clear, with full cores.
 
@@ -53,7 +53,7 @@ The leader's machine, and another one, also lost power for 15 seconds in the mod
 ## Wrong guesses
 
 - TCP's backoff on old connections is a small part, since a silent one is given up after 3.5 seconds. It mattered for *dials* that nobody waited for, which now count as waiting.
-- The feed and the repairs did not show in the trace.
+- The feed and the repairs cost little here. The far side may read its part of the catalog anew after the heal, but that part was small.
 - The first threshold for "a part is cut off" was nine silent peers. An idle node on the far side knows only of the five voters, and it still took detours in the simulation.
 
 ## Costs
