@@ -21,6 +21,17 @@ The lines still waited for their flush when the later runs ended. By counting, i
 
 So a listing of a tiny file cost each voter 20 KB of writes, with its later merge, and the rows in it were about 1 KB. The state is keyed by shard, so each listing dirties leaves of its own: two when it is added, and four when it is removed.
 
+**At full size,** on 400 nodes and 50 machines, with other changes beside this one, and on other machines than the run before:
+
+| | before | after |
+|---|---|---|
+| Segments of `orders` and `line_items` that four corrections added | 4,334 and 4,330 | none yet |
+| MB that all machines wrote, in 45 s at 40,000 joins an hour | 1,576 | 478 |
+| The same at 6,000, in 45 and 40 s | 1,876 | 378 |
+| One correction on the calm cluster, seconds | 1.5 | 1.7 |
+
+A correction is no faster there. Its statements take 0.65 s, and most of the rest is the commit, whose twenty or so parts go through Raft one after the other.
+
 **Options.** Only the first was built. The others fell on counting.
 
 | | |

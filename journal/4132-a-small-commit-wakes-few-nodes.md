@@ -12,6 +12,8 @@ That was about as many stages on nodes as all joins at 40,000 an hour, and each 
 
 All runs include one flush, and some 500 copies of small tables' files that the load before had left to be fetched.
 
+At full size, with other changes beside these and on other machines, the median commit went from 0.25 to 0.14 s at 24,000 joins an hour, and from 0.76 to 0.42 at 40,000. On the calm cluster it went from 0.10 to 0.14.
+
 **Computed on the coordinator.** A write whose query reads nothing stored, and is expected to give at most 8,192 rows, runs as a query. Its answer is then written as a client's rows are.
 So a wrong estimate costs a spool and no more. We did not teach the shortcut for `VALUES` about series, since `unnest` of arrays is what drivers send, and that needs the operators.
 Smaller clusters keep their plan, as a stage on a few nodes costs little.

@@ -72,8 +72,8 @@ async fn an_insert_of_a_few_computed_rows_runs_on_its_coordinator_alone() {
     let (_cluster, client) = with_large_table().await;
     client.run("INSERT INTO t SELECT -n, -n FROM generate_series(1, 50) n").await;
     client.run("INSERT INTO t SELECT * FROM unnest(ARRAY[-51, -52], ARRAY[1, 2])").await;
-    let inserts = "SELECT DISTINCT nodes, bytes_moved FROM shardline.queries WHERE query LIKE 'INSERT%'";
-    assert_eq!(client.row(inserts).await, "1|0");
+    let inserts = "SELECT DISTINCT attempts, nodes, bytes_moved FROM shardline.queries WHERE query LIKE 'INSERT%'";
+    assert_eq!(client.row(inserts).await, "1|1|0");
     // Far more rows than the planner expects, and than a commit may inline.
     client.run("INSERT INTO t SELECT 0, 1 FROM unnest(string_to_array(repeat('a,', 49999) || 'a', ','))").await;
     assert_eq!(client.row(TOTALS).await, "150052|5000048622|48728");

@@ -131,7 +131,9 @@ impl Run {
         self.long_write = None;
         self.long_write = self.allow_long_write(&table);
         let mut written = self.write_here(&query, &table, &mut input).await?;
-        if written.is_none() && input.is_none() && self.makes_few_rows_alone(&query, &table)? {
+        if written.is_some() {
+            self.count_attempt_here();
+        } else if input.is_none() && self.makes_few_rows_alone(&query, &table)? {
             input = Some(self.turn_into_input(&mut query).boxed().await?);
             written = self.write_here(&query, &table, &mut input).await?;
         }

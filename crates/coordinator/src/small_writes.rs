@@ -43,12 +43,13 @@ impl Run {
             }
         }
         let Some(rows) = compute(query, &sent)? else { return Ok(None) };
-        let written = shards::keep(table, intent, &rows, allowance)?;
-        if written.is_some() {
-            (self.totals.attempts, self.totals.nodes) = (self.totals.attempts + 1, self.totals.nodes.max(1));
-            self.scope.tracker.set_totals(self.totals);
-        }
-        Ok(written)
+        shards::keep(table, intent, &rows, allowance)
+    }
+
+    /// For a write that has needed no plan.
+    pub(crate) fn count_attempt_here(&mut self) {
+        (self.totals.attempts, self.totals.nodes) = (self.totals.attempts + 1, self.totals.nodes.max(1));
+        self.scope.tracker.set_totals(self.totals);
     }
 
     /// The rows of a list of values, unless they need a plan.
