@@ -26,9 +26,12 @@ So a listing of a tiny file cost each voter 20 KB of writes, with its later merg
 | | before | after |
 |---|---|---|
 | Segments of `orders` and `line_items` that four corrections added | 4,334 and 4,330 | none yet |
+| The same after 12 corrections before, and 17 with two flushes after | 8,408 and 8,404 | 6,400 and 6,400 |
 | MB that all machines wrote, in 45 s at 40,000 joins an hour | 1,576 | 478 |
 | The same at 6,000, in 45 and 40 s | 1,876 | 378 |
 | One correction on the calm cluster, seconds | 1.5 | 1.7 |
+
+No node passed 101 MiB. Far fewer tiny files are made, but about as many lie in a shard at a time, since a merge still waits for four.
 
 A correction is no faster there. Its statements take 0.65 s, and most of the rest is the commit, whose twenty or so parts go through Raft one after the other.
 
