@@ -76,6 +76,31 @@ fn queries_leave_a_full_machine_and_come_back_when_it_has_room() {
     });
 }
 
+#[test]
+fn a_node_is_not_quarantined_while_its_machine_is_being_relieved() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let mut cluster = shop(seed, root, 8);
+        let late = cluster.machines_but(&[cluster.machines_with_ids(&cluster.voters_known_to(1)), vec![1]].concat())[0];
+        // Its target is 82%, so its share grows slowly.
+        BUSY_PERCENTS.lock().extend((1..=8).map(|machine| (machine, if machine == late { 85 } else { 74 })));
+        (0..100).for_each(|_| join(&mut cluster, "shuffle"));
+        let is_quarantined_for_stops = |cluster: &mut Cluster| {
+            for _ in 0..6 {
+                cluster.set_paused(late, true);
+                let sums = [(); 3].map(|()| cluster.submit(1, "SET shardline.reuse = off; SELECT sum(id) FROM sales"));
+                cluster.run_for(Duration::from_millis(800));
+                cluster.set_paused(late, false);
+                sums.iter().for_each(|sum| assert_eq!(cluster.await_reply(sum).unwrap(), [[Value::Int(2_001_000)]]));
+                cluster.run_for(Duration::from_secs(1));
+            }
+            !cluster.execute(1, "SELECT 1 FROM shardline.nodes WHERE reason LIKE '%quarantined%'").unwrap().is_empty()
+        };
+        assert!(!is_quarantined_for_stops(&mut cluster));
+        BUSY_PERCENTS.lock().insert(late, 40);
+        assert!(is_quarantined_for_stops(&mut cluster));
+    });
+}
+
 /// On 24 machines the queries run within replica groups, whenever no node is avoided.
 #[test]
 fn joins_are_exact_while_machines_fill_and_nodes_die() {
