@@ -158,6 +158,13 @@ impl CatalogNode {
         self.machine_loads.lock().clone().filter(|(heard, _)| heard.elapsed() < timeouts::LOADS_LAST).map(|it| it.1)
     }
 
+    /// For a statement that has waited in the queue. It asks again only if some machine was too busy, and that is old news.
+    pub async fn refresh_machine_loads(&self) {
+        if self.machine_loads.lock().as_ref().is_some_and(|(heard, _)| heard.elapsed() > 2 * timeouts::LOADS_EVERY) {
+            let _ = tokio::time::timeout(timeouts::LOADS_EVERY, self.pin_for(0)).await;
+        }
+    }
+
     /// Sends a request whose loss does no harm.
     pub fn tell(self: &Arc<Self>, request: Request) {
         let this = self.clone();

@@ -173,8 +173,11 @@ impl Catalog {
     /// `Ticket::wanted_back`.
     pub async fn ticket(&self, claim: Claim) -> Result<Ticket> {
         let nodes = self.latest().members().len();
-        let _place = self.backlog.pass(&claim, nodes).await;
-        Ticket::wait_for(self.node.clone(), claim).await
+        let place = self.backlog.pass(&claim, nodes).await;
+        let ticket = Ticket::wait_for(self.node.clone(), claim).await?;
+        drop(place);
+        Box::pin(self.node.refresh_machine_loads()).await;
+        Ok(ticket)
     }
 
     /// A short ticket that the leader hears of only if it is kept for long. None while this node has its share of those.

@@ -10,7 +10,7 @@ use model::NodeId;
 use serde::{Deserialize, Serialize};
 
 /// Below this share of its cores, work hardly waits on a machine. Nothing is moved then, since moved work costs more.
-const LEAST_BUSY: f32 = 0.6;
+const LEAST_BUSY: f32 = 0.7;
 
 /// A machine may be this much busier than the median. To even out less would cost more than it gains.
 const MARGIN: f32 = 0.08;
@@ -18,13 +18,16 @@ const MARGIN: f32 = 0.08;
 /// The weight of the latest round in a machine's average.
 const LATEST_WEIGHT: f32 = 0.4;
 
-/// In each round the share changes by this part of the machine's distance from its target. With twice as much, it would
-/// overshoot.
-const GAIN: f32 = 0.3;
+/// In each round the share changes by this part of the machine's distance from its target. With more it swings, since
+/// running queries keep their owners.
+const GAIN: f32 = 0.2;
 
 /// All shares together are at most the work of one in so many machines, or of two. Work that cannot move, such as a long
 /// write, may keep many machines full, and each node that a replica group does without costs it four others.
-const SHED_ONE_IN: usize = 8;
+const SHED_ONE_IN: usize = 12;
+
+/// At most one in so many machines, or two, are above their target. To relieve more would fill the rest.
+const ABOVE_TARGET_ONE_IN: usize = 5;
 
 /// A smaller share is not worth telling.
 const LEAST_SHARE: f32 = 0.04;
@@ -106,7 +109,8 @@ impl Balancer {
         let mut all = Vec::from_iter(self.machines.values().filter_map(|machine| machine.busy));
         all.sort_unstable_by(f32::total_cmp);
         let Some(median) = all.get(all.len().saturating_sub(1) / 2) else { return };
-        let target = LEAST_BUSY.max(median + MARGIN);
+        let next_fullest = all.iter().nth_back((all.len() / ABOVE_TARGET_ONE_IN).max(2)).unwrap_or(median);
+        let target = LEAST_BUSY.max(median + MARGIN).max(*next_fullest);
         for (_, machine) in self.machines.iter_mut().filter(|(host, _)| measured.contains(host)) {
             machine.shed = (machine.shed + GAIN * (machine.busy.unwrap_or(target) - target)).clamp(0.0, 1.0);
         }
@@ -193,10 +197,10 @@ mod tests {
     fn a_full_machine_sheds_a_steady_share_and_takes_it_back_when_it_has_room() {
         let mut fleet = Fleet::default();
         let shares = fleet.run(200, 10, 0.6, &[0.35, 0.35]);
-        assert!(shares[20..].iter().all(|share| (30..55).contains(share)), "{shares:?}");
+        assert!(shares[30..].iter().all(|share| (30..55).contains(share)), "{shares:?}");
         assert!(shares.windows(2).all(|pair| pair[0].abs_diff(pair[1]) <= 10));
         assert_eq!(fleet.shed()[2..], [0; MACHINES - 2]);
-        fleet.run(20, 10, 0.6, &[]);
+        fleet.run(30, 10, 0.6, &[]);
         assert_eq!(fleet.balancer.loads(), []);
     }
 
@@ -208,10 +212,12 @@ mod tests {
     }
 
     #[test]
-    fn many_machines_that_stay_full_shed_little_each() {
-        let mut fleet = Fleet::default();
-        fleet.run(100, 10, 0.3, &[1.0; 8]);
-        assert_eq!(fleet.shed()[..9], [25, 25, 25, 25, 25, 25, 25, 25, 0]);
+    fn several_machines_that_stay_full_shed_a_part_each_and_many_shed_nothing() {
+        for (full, share) in [(4, 50), (8, 0)] {
+            let mut fleet = Fleet::default();
+            fleet.run(100, 10, 0.3, &vec![1.0; full]);
+            assert_eq!(fleet.shed()[..5], [share, share, share, share, 0]);
+        }
     }
 
     #[test]
@@ -219,7 +225,7 @@ mod tests {
         let mut fleet = Fleet::default();
         fleet.run(5, 10, 0.3, &[1.0]);
         assert!(fleet.balancer.loads()[0].is_crowded());
-        assert_eq!(fleet.run(15, 10, 0.3, &[1.0])[14], 100);
+        assert_eq!(fleet.run(25, 10, 0.3, &[1.0])[24], 100);
         assert!(!fleet.balancer.loads().into_iter().any(MachineLoad::is_crowded));
         fleet.run(30, 0, 0.0, &[1.0]);
         assert_eq!(fleet.balancer.loads(), []);

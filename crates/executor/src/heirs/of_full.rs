@@ -18,6 +18,10 @@ const COST_OF_TAKING_PART: f64 = 0.4;
 /// An heir gets at most a quarter more shards than any node had, since a query waits for its last node.
 const EXTRA_SHARDS_ONE_IN: usize = 4;
 
+/// A machine that sheds a share refuses others' shards in this many times that share of all queries. To take no more is
+/// cheaper than to pass its own on.
+const REFUSALS_PER_SHARE: usize = 4;
+
 /// In what steps a machine gives work away.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Grain {
@@ -37,6 +41,7 @@ struct Relief<'a> {
     /// Each machine's `MachineLoad::demand`, with what it has inherited in this query.
     prices: Vec<f64>,
     most_shards: usize,
+    seed: u64,
 }
 
 /// `nodes` has each node with its machine's place in `loads`. Those that stand first are relieved first.
@@ -58,13 +63,14 @@ pub fn relieve(
         machine_of: nodes.iter().copied().collect(),
         prices: loads.iter().map(|load| f64::from(load.demand())).collect(),
         most_shards: most + most.div_ceil(EXTRA_SHARDS_ONE_IN),
+        seed,
     };
     let mut full = Vec::from_iter((0..loads.len()).filter(|&machine| loads[machine].shed_percent > 0));
     full.sort_by_key(|&machine| Reverse(loads[machine].demand()));
     for machine in full {
         let own = nodes.iter().filter(|it| it.1 == machine && relief.draft.count(it.0) > 0);
         let own = Vec::from_iter(own.map(|it| it.0));
-        let draw = remix(machine as u64, seed) as usize % 100;
+        let draw = relief.draw(machine);
         let share_of = |all: usize| (all * usize::from(loads[machine].shed_percent) + draw) / 100;
         let (nodes, mut shards) = match grain {
             Grain::Shards => (own.len(), share_of(own.iter().map(|&node| relief.draft.count(node)).sum())),
@@ -76,6 +82,11 @@ pub fn relieve(
 }
 
 impl Relief<'_> {
+    /// A percentage.
+    fn draw(&self, machine: usize) -> usize {
+        (remix(machine as u64, self.seed) % 100) as usize
+    }
+
     /// Gives away up to `most` of the node's shards, and says how many found an heir.
     fn take_from(&mut self, node: NodeId, machine: usize, most: usize) -> usize {
         let (mut left, mut given) = (self.draft.shards_of(node).to_vec(), 0);
@@ -98,8 +109,10 @@ impl Relief<'_> {
     /// For each of the `shards` that the heir could take from that machine. None if it is to take none.
     fn cost(&self, heir: NodeId, from: usize, shards: &[usize]) -> Option<f64> {
         let (machine, count) = (*self.machine_of.get(&heir)?, self.draft.count(heir));
-        let gives_away = self.loads[machine].shed_percent > 0 && self.usual.owners().binary_search(&heir).is_ok();
-        if gives_away || count >= self.most_shards || self.loads[machine].demand() >= self.loads[from].demand() {
+        let shed = usize::from(self.loads[machine].shed_percent);
+        let gives_away = shed > 0 && self.usual.owners().binary_search(&heir).is_ok();
+        let refuses = gives_away || self.draw(machine) + REFUSALS_PER_SHARE * shed >= 100;
+        if refuses || count >= self.most_shards || self.loads[machine].demand() >= self.loads[from].demand() {
             return None;
         }
         let held = shards.iter().filter(|&&shard| self.map.shards[shard].replicas.iter().any(|it| it.node == heir));
