@@ -5,11 +5,12 @@ use std::{convert::Infallible, time::Duration};
 
 use catalog::{MemberState, Segment, Snapshot, Step};
 use futures::{StreamExt, stream};
-use model::{Replica, Result, Shard, ShardId, SqlState};
+use model::{ClusterVersion, Replica, Result, Shard, ShardId, SqlState};
 use placement::REPLICAS;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
+use transport::Service;
 
-use crate::{Shards, gate, place::FileId, readiness::Readiness, stand_in, throttle::Pace};
+use crate::{Shards, gate, place::FileId, readiness::Readiness, stand_in, throttle::Pace, transfer::Request};
 
 /// A look goes through the whole shard map, so a stream of commits must not cause one each.
 const REST: Duration = Duration::from_millis(200);
@@ -48,6 +49,7 @@ impl Shards {
         let mut lacks_only_lost = true;
         for batch in batches(catalog.unheld_segments(shard).filter(is_wanted)) {
             gate::pass("fetch").await;
+            let pace = if self.is_only_a_move(shard, replica, &batch).await { pace.giving_way() } else { pace };
             let fetch = |segment: Segment| async move {
                 let repaired = self.repair(FileId::in_replica(&segment, replica), &segment, pace).await;
                 (segment, repaired)
@@ -82,6 +84,36 @@ impl Shards {
             self.offer_replica(shard, replica, lacks_only_lost, pace).await?;
         }
         outcome
+    }
+
+    /// Whether the replica is new, and these segments have all of their copies on nodes that are up. Then nothing is at risk.
+    pub(crate) async fn is_only_a_move(&self, shard: ShardId, replica: Replica, segments: &[Segment]) -> bool {
+        let latest = self.0.catalog.latest();
+        if !latest.incoming(shard).contains(&replica) || latest.cluster_version() < ClusterVersion::V10 {
+            return false;
+        }
+        let Ok(pin) = self.0.catalog.pin().await else { return false };
+        let is_up = |holder: &&Replica| is_there(pin.snapshot(), holder) && !pin.down().contains(&holder.node);
+        segments.iter().all(|segment| segment.holders.iter().filter(is_up).count() >= REPLICAS)
+    }
+
+    /// A node that has never been read has few connections, and its first queries would wait while it opens hundreds.
+    pub(crate) async fn connect_if_new(&self) -> Infallible {
+        let (catalog, mut changes) = (&self.0.catalog, self.0.catalog.changes());
+        while self.own_replicas(&catalog.latest()).is_empty() && changes.changed().await.is_ok() {
+            sleep(REST).await;
+        }
+        let others = {
+            let latest = catalog.latest();
+            let is_new = self.own_replicas(&latest).iter().all(|(shard, own)| latest.incoming(shard.id).contains(own));
+            let others = latest.members().iter().filter(|it| is_new && it.state == MemberState::Active);
+            Vec::from_iter(others.map(|member| member.id).filter(|&node| node != self.0.me))
+        };
+        let greet = |node| async move {
+            let _ = timeout(RETRY_AFTER, self.0.transport.call::<_, ()>(node, Service::Shards, &Request::Probe)).await;
+        };
+        stream::iter(others).for_each_concurrent(FETCHES_AT_ONCE, greet).await;
+        std::future::pending().await
     }
 
     async fn offer_replica(&self, shard: ShardId, replica: Replica, is_filled: bool, pace: Pace) -> Result<()> {

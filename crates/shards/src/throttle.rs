@@ -19,11 +19,19 @@ pub(crate) enum Pace {
     /// A client is waiting.
     Full,
     BytesPerSecond(u64),
+    /// At most so many bytes a second, and fewer while they delay statements. It needs `ClusterVersion::V10`.
+    GivingWay(u64),
+}
+
+impl Pace {
+    pub fn giving_way(self) -> Self {
+        if let Self::BytesPerSecond(rate) = self { Self::GivingWay(rate) } else { self }
+    }
 }
 
 impl Throttle {
     pub async fn pass(&self, bytes: u64, pace: Pace) {
-        let Pace::BytesPerSecond(rate) = pace else { return };
+        let (Pace::BytesPerSecond(rate) | Pace::GivingWay(rate)) = pace else { return };
         let cost = Duration::from_secs_f64(bytes as f64 / rate.max(1) as f64);
         let paid_at = {
             let (mut paid_at, earliest) = (self.paid_at.lock(), Instant::now() - BURST);

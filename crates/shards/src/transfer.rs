@@ -220,7 +220,7 @@ impl Shards {
         // A scan must not wait for its turn behind a throttled fetch.
         let _turn = match pace {
             Pace::Full => Some(self.0.fetching[range_of(segment.checksum, FETCHES)].lock().await),
-            Pace::BytesPerSecond(_) => None,
+            Pace::BytesPerSecond(_) | Pace::GivingWay(_) => None,
         };
         if self.is_sound(file, segment).await.unwrap_or(false) {
             // Whoever gave it its name may have failed to make that durable.
@@ -385,7 +385,8 @@ impl Shards {
             let mut chunk = vec![0; CHUNK_BYTES.min(bytes - offset) as usize];
             memory::file_call(|| file.read_exact_at(&mut chunk, offset))?;
             self.0.throttle.pass(chunk.len() as u64, pace).await;
-            if let Some(throttle) = memory::Throttle::of_caller() {
+            let own = matches!(pace, Pace::GivingWay(_)).then(|| self.0.account.governor().throttle().clone());
+            if let Some(throttle) = own.or_else(memory::Throttle::of_caller) {
                 channel.pace(&throttle, chunk.len()).await;
             }
             channel.send(chunk.into()).await?;

@@ -129,6 +129,7 @@ impl Shards {
         tokio::select! {
             never = self.move_when_leading(policy) => never,
             never = self.keep_checking_names(NAMES_EVERY) => never,
+            never = self.connect_if_new() => never,
             never = self.report_room() => never,
             never = self.keep_room() => never,
             never = self.keep_reporting_lag() => never,

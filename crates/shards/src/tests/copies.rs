@@ -469,3 +469,36 @@ async fn a_node_that_is_being_drained_sends_no_file_that_another_can() {
     }
     assert_eq!(asked.load(Relaxed), 0);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_move_gives_way_to_statements_and_the_repair_of_a_lost_copy_does_not() {
+    let cluster = Cluster::start(4, Distribution::Replicated).await;
+    let segments = cluster.load(0, 0..1000).await;
+    let (outsider, replicas) = cluster.outsider_and_replicas(&segments[0]);
+    let (heir, shard, leaving) = (&cluster.nodes[outsider], segments[0].shard, cluster.nodes[replicas[2]].0.me);
+    let take = async |step| heir.0.catalog.take_steps(vec![step]).await.unwrap();
+    let incoming = take(Step::Begin { shard, node: heir.0.me }).await.incoming(shard)[0];
+    eventually(async || heir.is_only_a_move(shard, incoming, &segments).await).await;
+    assert!(!heir.is_only_a_move(shard, segments[0].holders[0], &segments).await);
+    take(Step::GiveUp(leaving)).await;
+    assert!(!heir.is_only_a_move(shard, incoming, &segments).await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_calls_all_others_before_it_is_first_read() {
+    let cluster = Cluster::start(5, Distribution::Replicated).await;
+    let (catalog, new) = (&cluster.nodes[0].0.catalog, &cluster.nodes[4]);
+    catalog.take_steps(vec![Step::GiveUp(new.0.me)]).await.unwrap();
+    let shard = cluster.load(0, 0..1000).await[0].shard;
+    let calls = [0, 1, 2, 3].map(|node| {
+        let calls = Arc::new(AtomicUsize::new(0));
+        let counted = calls.clone();
+        cluster.before_each_request(node, move || std::future::ready(counted.fetch_add(1, Relaxed)));
+        calls
+    });
+    catalog.take_steps(vec![Step::TakeBack(new.0.me), Step::Begin { shard, node: new.0.me }]).await.unwrap();
+    tokio::select! {
+        never = new.connect_if_new() => match never {},
+        () = eventually(async || calls.iter().all(|calls| calls.load(Relaxed) > 0)) => {}
+    }
+}
