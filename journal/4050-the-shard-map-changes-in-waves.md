@@ -45,4 +45,32 @@ The same scene, with the changes of 4051 too, in one run. A phase has only 7 to 
 
 Most commits that are left list the files that a node has fetched, and change no map.
 
+A split is cheaper, but still hurts. From 208 to 248 nodes it took 62 s, and joins waited 1.9 s at the median and up to 14. Each shard's pieces are a commit that names every table, and every node stores each of those.
+The cutting itself does not give way either: it holds a lock that a client's commit may need, and a holder that rests would be taken for stalled.
+
+### On 50 machines
+
+With the waves and 4051, and the other changes of that hour, on 20 GB of segments at 18,000 joins an hour. One run, with the median and the longest wait in seconds. The earlier figures are from other machines.
+
+| | took | short | medium | heavy | at 87b717ac, the slowest 1% |
+|---|---|---|---|---|---|
+| 400 to 392 nodes | 51 s | 0.39, 1.7 | 1.2, 4.5 | 1.2, 4.9 | 7.3, 21, 16, from 432 nodes |
+| then to 440 | 36 s | 0.62, 1.9 | 1.3, 3.3 | 1.7, 3.1 | 10, 17, 28 |
+
+### Giving way
+
+That is little margin, so copies now also go at the pace of the node's throttle for background work, which watches the link's round trips. The sender is paced, since it is the one that queries need.
+Segments that are short of a copy are not. And a new node opens its connections while it receives. That was not measured by itself.
+
+Eight machines of one core and four nodes, behind tunnels that cost 10 ns a byte at each end, with 840 MB of segments, at 18,000 joins an hour. The host was crowded, and each figure is one run. The last two columns have other changes too.
+
+| the longest join, and the time taken | 974fe068 | waves | waves that give way |
+|---|---|---|---|
+| calm | 0.9 s | 0.5 | 0.7; 1.1 |
+| 28 to 32 nodes | 2.0 s in 16 | 2.1 in 13 | 2.1 in 18; 1.0 in 15 |
+| and back | 3.4 s in 6.8 | 2.0 in 7.1 | 1.3 in 10.4 |
+
+In a profile the new machine's tunnel took half to two thirds of its core while it received. The growth's longest waits now come in the two seconds after the switch, when its caches are cold and it reads its files back.
+That reading took only a third of a core-second, so it was left as it is.
+
 **Wrong guesses.** That copies were the drain's cost. And at first a filled replica waited for all others of its domain, also on a node that is read anyway. An existing test, in which one node does no repairs, showed that this only lets one slow node hold up a drain.
