@@ -25,10 +25,8 @@ A fetch's calls carry no list, since they name their shards.
 | By failure domain | A domain may be a zone of many machines, or a third of one machine |
 | **The leader asks one node of each IP address for the kernel's counters of its cores** | 50 small calls a second, and only while statements come. One machine is asked nothing |
 
-The leader keeps one share for each machine, and adds three tenths of the machine's distance from its target to it every second. The coordinators only apply the shares, so there is nothing for them to swing on.
+The leader keeps one share for each machine, and adds a fifth of the machine's distance from its target to it every second. The coordinators only apply the shares, so there is nothing for them to swing on.
 They are sent with the snapshot, at 7 bytes a machine, and only while one is above zero. The same nodes always go first, so that few more replicas cache their shards. Each query only draws the rounding.
-
-The target was at first at least 70%. The samples of the real cluster showed the median machine going from 41 to 87% within seconds at a mean of 58, so it is now at least 60.
 
 ## What moved work costs
 
@@ -42,9 +40,9 @@ On the map of 400 nodes, in the mean of the three groups:
 | 30% of five neighbouring machines | 164 | 24 | 38 |
 
 To give away only the two sets of four shards that have a common heir would waste about as much for each unit of relief, by arithmetic, and the full machine's node would still be waited for. So whole nodes drop out.
-Because of this cost a machine may stay 8 points above the median, and all together shed at most an eighth of the work.
+Because of this cost a machine may stay 8 points above the median, and all together shed at most a twelfth of the work.
 
-## Measured
+## On a model, with the first controller
 
 A model: seven machines of one core with six nodes each, Larkspur at 2 GB, and joins that arrive at random, each checked. A process of high priority takes a part of some cores. Compilers shared the host, and the CPU for the same work differed by a fifth between runs.
 They also fill all idle time, so the nodes were shown counters of the model's own processes. Each row is one run of 15 or 20 s, after 12 s or more at a lower or the same rate. Waits are the median and the slowest 1%, in seconds.
@@ -67,6 +65,33 @@ They also fill all idle time, so the nodes were shown counters of the model's ow
 The second pair of the middle rows is worse after the change. With two of seven machines shedding, the groups grow by half, and with so little data most of a query's cost is for its nodes. That is near the point where relief stops paying.
 
 With no other work, 14 nodes used the same nodes and bytes as before. Near their limit, the slowest 1% of short joins waited 0.5, 2.0 and 2.3 s before, and 1.2, 4.0 and 2.1 s after. No shard moved in those runs, and we take the difference for the host's noise. That is not shown.
+
+## On 50 real machines
+
+**The first controller failed there.** It had a target of at least 60%, moved half again as fast, and could shed an eighth of all work. These machines lost 12% of their time to their hosts, and single ones up to half.
+At 40,000 joins an hour the slowest 1% of short and medium joins waited 16.5 and 28 s. Twenty machines shed, groups had 185 nodes, and there was always a machine at 100%, most often an heir. The history showed why:
+
+- **Heavy queries did not move at all.** They queued for 17 s, and the loads that came with their snapshots lasted for 10. So the shares rose until the short queries alone had moved that much. A statement now asks again after a wait.
+- A machine that was full itself still took shards from one with a larger share. It now refuses them, more often as its own share grows.
+- A machine shed 85% at 6,000 joins an hour, when it was 55% busy. The target is now at least 70%, and at most a fifth of the machines are above it.
+
+The second controller ran on 440 nodes at 33,000 joins an hour, against the same program with the controller switched off, on the same arrivals. Each is one run of 45 s, of a moderately optimised build.
+
+| | short | medium | heavy | the fullest machines | the median | MB sent |
+|---|---|---|---|---|---|---|
+| off | 1.6, **9.7** | 9.8, 23 | 11.4, 23 | 98, 98, 97, 94% | 68% | 8,115 |
+| on | 1.2, **12.1** | 9.2, 18 | 12.2, 17 | 91, 91, 90, 89% | 76% | 9,527 |
+
+**So it evens the machines out, but gains little there, and the aims are missed.** On the model with two busy machines, at 28 joins a second, the slowest short joins waited 0.37 and 0.89 s with it, and 1.0 and 1.4 s without. At 22 a second it was 0.72 and 0.70 s, against 0.43 and 0.92.
+
+What stands in the way:
+
+- Moving work within a group costs 12% more CPU in all, which takes back most of what the fullest machines gain.
+- The fullest machine changes within seconds, as the hosts' other guests come and go. In all but two spans of 3 s some machine was 100% busy, and the fifth fullest mostly over 90%. A controller that must wait for queries of 4 s cannot follow that.
+- Those machines were 32% busy at 6,000 joins an hour and 65% at 24,000, so 40,000 would take about 95% of all their cores.
+- Heavy queries queue for 5 to 13 s. But the short ones queued for 0.04 s and *ran* for 1 to 8, so more tickets would only share the same full machines further.
+
+To gain more, a group must be able to lose a node without taking in six others. That needs a layout in which nodes share most of their shards with the same two others, which in turn gives a lost node only two heirs.
 
 ## What is left
 

@@ -27,7 +27,7 @@ pub struct Replica {
 
 /// The one node that answers for each shard during an attempt: its owner.
 ///
-/// It follows from the shard map and the avoided nodes alone, so every node works it out and none is sent it.
+/// Every node works it out from the shard map and the avoided nodes, and is sent at most a list of exceptions.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
     starts: Vec<u64>,
