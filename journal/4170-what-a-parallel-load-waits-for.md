@@ -49,7 +49,7 @@ While small COPYs were inlined, 43% of those threads' samples were the feed, whi
 
 ## The changes
 
-**In the benchmark's loader.** Each part took a slice of every table, so 50 parts made 50 COPYs for each. Now the tables stand in a row, weighed by their first chunks, and each part takes an equal stretch. `shardline load` already sends a table in one COPY for each 4 GiB, and is unchanged.
+**In the benchmark's loader.** Each part took a slice of every table, so 50 parts made 50 COPYs for each. Now the large tables stand in a row, weighed by their first chunks, and each part takes an equal stretch. The small ones go round, whole. `shardline load` already sends a table in one COPY for each 4 GiB, and is unchanged.
 
 | the model, on the old engine | seconds | core-seconds | segments written | commits of merges |
 |---|---|---|---|---|
@@ -58,11 +58,33 @@ While small COPYs were inlined, 43% of those threads' samples were the feed, whi
 
 That makes the job easier, and not the engine faster. The rest is for any user's loads.
 
-1. **A voter's reads and its commands no longer exclude each other.** A write works on a copy of the state, which shares all that is large, and takes the lock only to commit. At most two reads of the feed run at once, so that 400 of them cannot queue ahead of the log's next write.
+1. **A voter's reads and its commands no longer exclude each other.** A write works on a copy of the state, which shares all that is large, and takes the lock only to commit.
 2. **A commit lists its segments by shard,** and a removal looks its listing up once in each pass, where it took three lookups.
 3. **A COPY that finds no short ticket also queues among the loads** ([4171](4171-tickets-and-turns-of-loads.md)).
 4. **A table is not merged anew in each gap.** Clients go through the tables at their own pace, so a table's loads come for minutes, and each pause of half a second set off 400 merges. The first pause still does, since it is usually the end ([3020](3020-merges-at-the-end-of-a-parallel-load.md)). After that it takes 15 s, or 2 s without any load.
-5. **The node that deals the rows out keeps its buffers** ([4172](4172-memory-for-dealing.md)).
+5. **More parts of commits are in Raft at once** ([4172](4172-two-proposals-at-a-time.md)).
+
+## What they gain
+
+| | the old loader | the new loader |
+|---|---|---|
+| 50 machines, the old engine | 241 s | not run |
+| 50 other machines, with 1 to 4 and the inlining of small COPYs | not run | **107 s** |
+| The model, fully optimised: the old engine | 63 s, 387 core-seconds | |
+| The same, with 1 to 4 and the inlining | 67 s, 399 core-seconds | |
+
+Each is one run. **The model shows no gain from the engine.** Its cores are full, and these changes mostly remove waits: the commits of loads with segments took 0.7 s each there, where they had taken 2.4 to 3.5 in a slower build.
+An earlier run with 1 to 4 alone took 111 s against 99 and 114. More loads at once spread the loaders further apart, so fewer small COPYs found their table still narrow, and merges made 4,338 commits. So change 4 has a test, but no measured gain.
+
+In the run of 107 s the nodes used 2,400 core-seconds instead of 5,600, and sent 26 GB instead of 52. No node passed 93 MiB with up to 48 loads at once. Half of the loaders had ended after 63 s, and 90% after 85.
+
+## What stands in the way
+
+| | the measurement, in the run of 107 s |
+|---|---|
+| Commits queued at the leader. Change 5 came after this run | All but one loader had sent their rows after about 62 s, and those of `orders` ended up to 20 s later. One loader had all nine small tables, at about 10 s each, which is why they now go round |
+| The leader's machine also deals out a load, and holds as many shards as any | Its COPY took 101 s, where the others took under 65. The threads of the catalog ran for 0.4 s of each second there, and waited for a core for 1.2 |
+| One thread deals out each COPY, and CPU for a row | 2,400 core-seconds are 24 s of all cores. While all loads ran, the nodes used 55 of 100 cores |
 
 ## Not built
 
@@ -74,3 +96,6 @@ That makes the job easier, and not the engine faster. The rest is for any user's
 | A larger cache on the voters | See above: 8 MiB gain nothing, and a small node cannot spare more |
 
 **Wrong guesses.** That the statistics, which go to every node, were the voters' traffic. That the voters' small cache was the cost of a listing: with all pages in memory it is still 68 µs.
+
+That with 48 loads a node's fair share of memory would leave the dealer frames of two rows. We built a floor for its buffers, and then counted: with 48 loads and 14 million rows, each buffer had 10,500 rows without the floor too,
+since writers hold their rows encoded. It was taken out ([the patch](rivals/4170-a-floor-for-dealing.patch)).

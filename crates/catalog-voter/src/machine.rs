@@ -22,7 +22,7 @@ use openraft::{
 };
 use parking_lot::RwLock;
 use tokio::{
-    sync::{Semaphore, watch},
+    sync::{Mutex, watch},
     time::Instant,
 };
 
@@ -36,10 +36,6 @@ use crate::{
 
 /// Entries applied in one transaction, whose pages all stay in memory until it commits.
 pub const APPLY_BATCH_ENTRIES: usize = 16;
-
-/// Reads for other nodes that run at once. After each commit all nodes ask, and would take every thread that may wait for
-/// the disk. The log and the next commit need those too.
-const READS_AT_ONCE: usize = 2;
 
 /// The whole state travels in pieces of about this size.
 const PIECE_BYTES: usize = 128 << 10;
@@ -59,9 +55,7 @@ pub struct Machine {
     state: Arc<RwLock<Option<Arc<State>>>>,
     applied: watch::Sender<Applied>,
     /// Held for each `scan`.
-    scanning: Arc<Semaphore>,
-    /// Held for each `read_in_turn`.
-    reading: Arc<Semaphore>,
+    scanning: Arc<Mutex<()>>,
     /// The time of the last commit on which the clocks agreed, and when that was applied here.
     last_sure_time: Arc<RwLock<Option<(i64, Instant)>>>,
     pub(super) delays: Arc<parking_lot::Mutex<Delays>>,
@@ -100,8 +94,7 @@ impl Machine {
             disk,
             applied,
             state: Arc::new(RwLock::new(Some(Arc::new(state)))),
-            scanning: Arc::new(Semaphore::new(1)),
-            reading: Arc::new(Semaphore::new(READS_AT_ONCE)),
+            scanning: Arc::default(),
             last_sure_time: Arc::default(),
         })
     }
@@ -143,32 +136,16 @@ impl Machine {
         blocking(move || this.state_and_rows().and_then(|(state, rows)| work(&state, &rows))).await
     }
 
-    /// As `read`, for what hundreds of nodes ask at the same moment.
-    pub async fn read_in_turn<T: Send + 'static>(
-        &self,
-        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        self.read_among(&self.reading, work).await
-    }
-
-    /// As `read`, for work that goes through all listings. Such scans run one at a time.
+    /// As `read`, for work that goes through all listings. It takes one of the few threads that may wait for the disk, so
+    /// scans take turns, and a scan keeps its turn even if its caller gives up.
     pub async fn scan<T: Send + 'static>(
         &self,
         work: impl FnOnce(&Inventory, &FrozenRows) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
-        self.read_among(&self.scanning, |state, rows| work(&state.inventory(), rows)).await
-    }
-
-    /// The read keeps its turn even if its caller gives up, since it also keeps its thread.
-    async fn read_among<T: Send + 'static>(
-        &self,
-        turns: &Arc<Semaphore>,
-        work: impl FnOnce(&State, &FrozenRows) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let turn = turns.clone().acquire_owned().await.map_err(io::Error::other)?;
+        let turn = self.scanning.clone().lock_owned().await;
         self.read(move |state, rows| {
             let _turn = turn;
-            work(state, rows)
+            work(&state.inventory(), rows)
         })
         .await
     }
@@ -432,7 +409,7 @@ mod tests {
                 wait();
                 open_intents(state, rows)
             };
-            let read = tokio::spawn(async move { reader.read_in_turn(read).await });
+            let read = tokio::spawn(async move { reader.read(read).await });
             has_begun.await.unwrap();
             machine.write(|state, rows| state.apply(rows, Command::BeginWrite)).await.unwrap().unwrap();
             drop(release);
@@ -442,7 +419,7 @@ mod tests {
             let write = |state: &mut State, rows: &mut Rows| state.apply(rows, Command::BeginWrite).inspect(|_| wait());
             let write = tokio::spawn(async move { writer.write(write).await });
             has_begun.await.unwrap();
-            assert_eq!(machine.read_in_turn(open_intents).await.unwrap(), [1, 1]);
+            assert_eq!(machine.read(open_intents).await.unwrap(), [1, 1]);
             drop(release);
             write.await.unwrap().unwrap().unwrap();
             assert_eq!(machine.read(open_intents).await.unwrap(), [2, 2]);

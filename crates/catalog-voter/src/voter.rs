@@ -201,7 +201,7 @@ impl Voter {
                 if let Some(piece) = self.update_from_memory(from, &position) {
                     return Some(Answer::done(&piece));
                 }
-                let piece = self.machine.read_in_turn(move |state, rows| {
+                let piece = self.machine.read(move |state, rows| {
                     let update = state.update(rows, from, &position, state.limits.piece_bytes)?;
                     epochs::mark_of(rows, update.version).map(|mark| (update, mark))
                 });

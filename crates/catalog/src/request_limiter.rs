@@ -19,6 +19,10 @@ const SMALL_ANSWER_BYTES: usize = 16 << 10;
 /// senders, but for one window of the channel.
 const PROPOSALS: usize = 2;
 
+/// Once it has been read, one that fits in this leaves its place to the next. The parts of loads' commits are barely large,
+/// and two for each round of syncs would let the whole cluster commit only a few thousand segments a second.
+const FURTHER_PROPOSALS_BYTES: usize = 1 << 20;
+
 /// Of the proposals that came in a call's first message and are in Raft, such as commits with a few inlined rows. Beyond
 /// it they are dropped, and their senders try again.
 const SMALL_PROPOSALS_BYTES: usize = 4 << 20;
@@ -44,6 +48,7 @@ const READ_WAIT: Duration = Duration::from_secs(2);
 
 pub struct RequestLimiter {
     proposals: Semaphore,
+    further_proposals: Semaphore,
     small_proposals: Semaphore,
     reads: Semaphore,
     scans: Semaphore,
@@ -61,6 +66,7 @@ impl RequestLimiter {
         let unsent = Arc::new(Semaphore::new(UNSENT_BYTES));
         Self {
             proposals: Semaphore::new(PROPOSALS),
+            further_proposals: Semaphore::new(FURTHER_PROPOSALS_BYTES),
             small_proposals: Semaphore::new(SMALL_PROPOSALS_BYTES),
             reads: Semaphore::new(READS),
             scans: Semaphore::new(SCANS),
@@ -98,6 +104,9 @@ impl RequestLimiter {
             let is_counted = request.is_proposal() && permit.is_none();
             let counted = if is_counted { message.len().saturating_sub(UNCOUNTED_BYTES) } else { 0 };
             let _share = self.small_proposals.try_acquire_many(counted as u32).ok()?;
+            let may_leave = request.is_proposal() && permit.is_some();
+            let further = may_leave.then(|| self.further_proposals.try_acquire_many(message.len() as u32).ok());
+            let _permit = further.flatten().or(permit);
             drop(message);
             if request.is_proposal() {
                 return Some(model::encode(&while_progressing(&mut progress, answer(request)).await?));
@@ -212,6 +221,25 @@ mod tests {
             stream::pending(),
         );
         assert!(small.now_or_never().is_some());
+    }
+
+    #[tokio::test]
+    async fn large_proposals_in_raft_are_bounded_by_their_bytes() {
+        for (bytes, further) in [(100_000, 10), (600_000, 1), (2_000_000, 0)] {
+            let (limiter, in_raft) = (RequestLimiter::new(), &Cell::new(0));
+            let request = model::encode(&Request::Propose(Command::Abort(vec![IntentId(1); bytes])));
+            let propose = |_| {
+                let answer = |_| {
+                    in_raft.set(in_raft.get() + 1);
+                    pending()
+                };
+                let second = async { Ok(Some(request.clone())) };
+                limiter.serve(Bytes::new(), second, |_| pending(), answer, stream::pending())
+            };
+            let mut calls: FuturesUnordered<_> = (0..20).map(propose).collect();
+            assert!(calls.next().now_or_never().is_none());
+            assert_eq!(in_raft.get(), PROPOSALS + further);
+        }
     }
 
     #[tokio::test]

@@ -14,8 +14,8 @@ const MIN_CHUNKS_PER_COPY: u64 = 128;
 /// Work is counted in bytes of CSV. A row takes as long as this many more.
 const ROW_WORK: u64 = 100;
 
-/// And so does the end of a COPY on a large cluster, unless it has only one chunk.
-const COPY_WORK: u64 = 48 << 20;
+/// On a large cluster, a table with less work than this takes longer to commit than to send.
+const SMALL_WORK: u64 = 96 << 20;
 
 /// Part `index` of `count`, from one. The parts of a workload can be loaded at once, from different machines.
 #[derive(Clone, Copy, Debug)]
@@ -32,17 +32,23 @@ impl Part {
         edge(self.index - 1)..edge(self.index)
     }
 
-    /// The tables stand in a row, and each part takes an equal stretch of their work. So all parts together have about one
-    /// COPY for each part and one for each table. A slice of every table in every part would make their product.
+    /// The large tables stand in a row, and each part takes an equal stretch of their work. The small ones go round, whole.
+    /// So all parts together have about one COPY for each part and one for each table. A slice of every table in every part
+    /// would make their product.
     fn of_tables(self, tables: &[Table]) -> Vec<(&'static str, Range<u64>)> {
-        let (own, mut start) = (self.of(0..tables.iter().map(Table::work).sum()), 0);
+        // A load in one part keeps the order of its tables.
+        let (small, large): (Vec<_>, Vec<_>) = tables.iter().partition(|it| self.count > 1 && it.work() < SMALL_WORK);
+        let (own, mut end) = (self.of(0..large.iter().map(|table| table.work()).sum()), 0);
         let slice = |table: &Table| {
-            let first = start + table.work() - table.chunks * table.chunk_work;
-            let chunks_before = |edge: u64| edge.saturating_sub(first).div_ceil(table.chunk_work).min(table.chunks);
-            start += table.work();
+            let start = end;
+            let chunks_before = |edge: u64| edge.saturating_sub(start).div_ceil(table.chunk_work).min(table.chunks);
+            end += table.work();
             (table.name, chunks_before(own.start)..chunks_before(own.end))
         };
-        tables.iter().map(slice).filter(|(_, chunks)| !chunks.is_empty()).collect()
+        // These go first, while the catalog has no other commits.
+        let small = small.into_iter().skip((self.count - self.index) as usize).step_by(self.count as usize);
+        let copies = small.map(|table| (table.name, 0..table.chunks)).chain(large.into_iter().map(slice));
+        copies.filter(|(_, chunks)| !chunks.is_empty()).collect()
     }
 }
 
@@ -61,7 +67,7 @@ impl Table {
     }
 
     fn work(&self) -> u64 {
-        self.chunks * self.chunk_work + if self.chunks > 1 { COPY_WORK } else { 0 }
+        self.chunks * self.chunk_work
     }
 }
 
@@ -180,8 +186,11 @@ mod tests {
         for (gb, count) in [(0.001, 1), (0.001, 500), (1.0, 7), (69.0, 50)] {
             let larkspur = crate::Larkspur::new(gb, 1);
             let tables = Vec::from_iter(larkspur.tables().into_iter().map(|table| Table::weigh(&larkspur, table)));
-            let copies = Vec::from_iter((1..=count).flat_map(|index| Part { index, count }.of_tables(&tables)));
+            let parts = Vec::from_iter((1..=count).map(|index| Part { index, count }.of_tables(&tables)));
+            assert!(count < 50 || parts.iter().all(|copies| copies.len() <= 3));
+            let mut copies = parts.concat();
             assert!(copies.len() < tables.len() + count as usize, "{} COPYs", copies.len());
+            copies.sort_by_key(|(name, _)| tables.iter().position(|table| table.name == *name));
             let covered = copies.into_iter().flat_map(|(name, chunks)| chunks.map(move |chunk| (name, chunk)));
             assert!(covered.eq(tables.iter().flat_map(|table| (0..table.chunks).map(|chunk| (table.name, chunk)))));
         }
