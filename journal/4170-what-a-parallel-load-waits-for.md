@@ -82,8 +82,8 @@ In the run of 107 s the nodes used 2,400 core-seconds instead of 5,600, and sent
 
 | | the measurement, in the run of 107 s |
 |---|---|
-| Commits queued at the leader. Change 5 came after this run | All but one loader had sent their rows after about 62 s, and those of `orders` ended up to 20 s later. One loader had all nine small tables, at about 10 s each, which is why they now go round |
-| The leader's machine also deals out a load, and holds as many shards as any | Its COPY took 101 s, where the others took under 65. The threads of the catalog ran for 0.4 s of each second there, and waited for a core for 1.2 |
+| Commits queued at the leader. Change 5 came after this run | All but three loaders of large tables had sent their rows after 62 s, and those of `orders` ended up to 20 s later. One loader had all nine small tables, at about 10 s each, which is why they now go round |
+| The leader's machine also deals out a load, and holds as many shards as any | Its COPY took 101 s, where the others took at most 70. The threads of the catalog ran for 0.4 s of each second there, and waited for a core for 1.2 |
 | One thread deals out each COPY, and CPU for a row | 2,400 core-seconds are 24 s of all cores. While all loads ran, the nodes used 55 of 100 cores |
 
 ## Not built
