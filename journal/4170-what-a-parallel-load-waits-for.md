@@ -76,6 +76,8 @@ That makes the job easier, and not the engine faster. The rest is for any user's
 Each is one run. **The model shows no gain from the engine.** Its cores are full, and these changes mostly remove waits: the commits of loads with segments took 0.7 s each there, where they had taken 2.4 to 3.5 in a slower build.
 An earlier run with 1 to 4 alone took 111 s against 99 and 114. More loads at once spread the loaders further apart, so fewer small COPYs found their table still narrow, and merges made 4,338 commits. So change 4 has a test, but no measured gain.
 
+With all five changes and the new loader, the model took 39 s and 211 core-seconds in the slower build, against 37 and 32 s on the old engine. Its loads took more turns, and so wrote 39,000 segments instead of 28,000.
+
 In the run of 107 s the nodes used 2,400 core-seconds instead of 5,600, and sent 26 GB instead of 52. No node passed 93 MiB with up to 48 loads at once. Half of the loaders had ended after 63 s, and 90% after 85.
 
 ## What stands in the way
