@@ -40,6 +40,22 @@ The last run had no detour, and lost one attempt to a reset. A repeat of it was 
 
 The leader's machine, and another one, also lost power for 15 seconds in the model. No statement failed, the longest wait was 4.2 seconds, and no attempt was lost after their return.
 
+## On 440 nodes and 55 machines
+
+One run at 12,000 joins an hour, with ten machines cut off and 22 shards without a replica. Other changes of the same days were in it too.
+
+| | before, on 400 nodes | after |
+|---|---|---|
+| Errors during the cut | five blamed the catalog | all named a shard |
+| The last error, after the heal | 7 s | 1 s |
+| The first waiting join that was answered | 15 s | 2.4 s |
+| Detours | about 4,000 | none |
+| Attempts lost to resets | 233 within 60 s, in the second run | 28, all within 2 s |
+| Joins keep their aims again | not within a minute | after about 25 to 30 s |
+
+**The aim of 15 seconds is missed.** The statements that ended in the first 5 seconds had spent nearly all of their time in the queue, and most ran once. Waiting transactions of two inserts queue twice,
+and ended 7 to 15 seconds after the heal. Medium joins came last. So the backlog of 20 seconds sets the pace. To shorten it, statements would have to give up sooner, or new ones pass old ones.
+
 ## Options that were not built
 
 | | Why not |
