@@ -55,5 +55,6 @@ mod single_files;
 mod sluggish;
 mod streams;
 mod system;
+mod throttling;
 mod unfit;
 mod views;
