@@ -16,6 +16,7 @@ mod bookmarks;
 mod clock;
 mod confirm;
 mod decisions;
+mod delays;
 mod disk;
 #[cfg(test)]
 mod disk_tests;
@@ -28,6 +29,7 @@ mod frame;
 mod known_bug;
 mod leader;
 mod leases;
+mod loads;
 mod log;
 mod log_file;
 mod log_tail;

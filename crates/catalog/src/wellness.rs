@@ -35,6 +35,16 @@ impl Catalog {
         self.node.until_unfit(patience, needs).await
     }
 
+    /// Lets the leader ask how busy this node's cores are. Only the first call counts.
+    pub fn gauge_cores_with(&self, gauge: crate::CoreGauge) {
+        self.node.core_gauge.get_or_init(|| gauge);
+    }
+
+    /// They come with each statement's snapshot. None unless some machine is too busy.
+    pub fn machine_loads(&self) -> Option<std::sync::Arc<[health::MachineLoad]>> {
+        self.node.machine_loads()
+    }
+
     /// The node that last answered as the leader.
     pub fn leader(&self) -> Option<NodeId> {
         self.node.client.leader()
@@ -77,11 +87,13 @@ impl Catalog {
     pub async fn is_fit(&self, node: NodeId) -> bool {
         let transport = &self.node.transport;
         let vitals = timeout(RETURN_PROBE, transport.call(node, Request::Vitals.service(), &Request::Vitals));
-        let probes = tokio::join!(vitals, transport.loses_large_packets_to(node, RETURN_PROBE));
-        let (Ok(Ok(Answer::Done(vitals))), false) = probes else { return false };
+        let Ok(Ok(Answer::Done(vitals))) = vitals.await else { return false };
         let are_sound =
             |vitals: Vec<Reading>| vitals.iter().all(|it| it.resource == Resource::Cpu || it.symptom().is_none());
-        model::decode(&vitals).is_ok_and(are_sound) && !self.health().is_suspected(node)
+        // The last test takes connections of its own, and every waiting statement asks about every node that it lacks.
+        model::decode(&vitals).is_ok_and(are_sound)
+            && !self.health().is_suspected(node)
+            && !transport.loses_large_packets_to(node, RETURN_PROBE).await
     }
 
     /// For a node that is stopping. It tells the other nodes for which of their statements it still works, so that those
@@ -116,7 +128,7 @@ impl Catalog {
         self.node.tell(Request::Evidence(vec![Evidence::Late { nodes, took }]));
     }
 
-    /// A query has measured this node as far slower than the others, so later ones had better avoid it.
+    /// A query has measured this node as far slower than the others, so if another does too, later ones avoid it.
     pub fn name_straggler(&self, node: NodeId) {
         self.node.tell(Request::Evidence(vec![Evidence::Outrun(node)]));
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use catalog::{Class, Ticket};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use memory::Account;
 use model::{
     Batches, Distribution, Error, Expr, QueryId, Result, SqlState, Table, TableId,
@@ -47,6 +47,7 @@ pub struct Run {
     /// How many attempts it has dropped to go around a slow node.
     pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
+    pub(crate) long_write: Option<crate::long_commits::LongWrite>,
     pub(crate) keeper: crate::kept::Keeper,
 }
 
@@ -82,6 +83,7 @@ impl Run {
             later_pin: None,
             stragglers_avoided: 0,
             narrow: Default::default(),
+            long_write: None,
             keeper: Default::default(),
         }
     }
@@ -119,17 +121,25 @@ impl Run {
     }
 
     /// Makes the rows durable, or keeps them if they are few. Nobody sees them before the transaction commits.
-    pub async fn write(&mut self, query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
+    pub async fn write(&mut self, mut query: Query, table: Arc<Table>, mut input: Option<Batches>) -> Result<Written> {
         // Until a cluster has rows, its shards are laid out over the active nodes, and the last of those may be lost.
         if self.view.snapshot.shard_map().shards.is_empty() {
             return Err(Error::new(SqlState::NODE_UNAVAILABLE, "no node can take rows: all are lost or being drained")
                 .with_hint("Start a node that is lost, or add one."));
         }
         self.allow_narrow_write(&table).await?;
-        let written = match self.write_here(&query, &table, &mut input).await? {
+        self.long_write = None;
+        self.long_write = self.allow_long_write(&table);
+        let mut written = self.write_here(&query, &table, &mut input).await?;
+        if written.is_none() && input.is_none() && self.makes_few_rows_alone(&query, &table)? {
+            input = Some(self.turn_into_input(&mut query).boxed().await?);
+            written = self.write_here(&query, &table, &mut input).await?;
+        }
+        let written = match written {
             Some(written) => written,
             None => Box::pin(self.write_by_plan(query, table.clone(), input)).await?,
         };
+        self.long_write = None;
         self.end_narrow_write(table, written).await
     }
 
@@ -182,7 +192,8 @@ impl Run {
         let explain = |run: &Self| {
             let group = run.plan_for_few_nodes(&query, &goal, &all)?.and_then(|planned| planned.group);
             run.scope.watched(|| {
-                let mut planner = run.planner(query.clone(), goal.clone(), all.within(group.as_deref().copied())?)?;
+                let mut planner =
+                    run.planner(query.clone(), goal.clone(), run.assign(&goal, &all, group.as_deref().copied())?)?;
                 group.inspect(|_| planner.note(planner::Technique::ReplicaGroups));
                 Ok(run.explained(&planner))
             })

@@ -4,15 +4,20 @@
 //! every node works out the same ones (journal 1540).
 
 use std::{
-    cmp::Reverse,
     collections::BTreeMap,
     sync::{Arc, OnceLock},
 };
 
-use itertools::Itertools;
+use catalog::Snapshot;
+use health::MachineLoad;
 use model::{Assignment, ClusterVersion, Error, NodeId, Result, ShardMap};
 
-pub const REPLICA_GROUPS: usize = 3;
+use crate::{
+    heirs::{self, Grain},
+    owners::{self, Owners},
+};
+
+pub const REPLICA_GROUPS: usize = placement::REPLICAS;
 
 /// All the assignments that one shard map allows without some nodes.
 pub struct Assignments {
@@ -21,32 +26,86 @@ pub struct Assignments {
     version: ClusterVersion,
     /// Each shard on its first replica, which spreads them over all nodes.
     pub widest: Arc<Assignment>,
-    groups: OnceLock<[Arc<Assignment>; REPLICA_GROUPS]>,
+    /// The same, with the avoided nodes' shards on as many heirs as can be.
+    spread: OnceLock<Arc<Assignment>>,
+    /// They take a millisecond to find, and do not depend on the avoided nodes.
+    members: Arc<OnceLock<[Vec<NodeId>; REPLICA_GROUPS]>>,
+    groups: [OnceLock<Arc<Assignment>>; REPLICA_GROUPS],
 }
 
 impl Assignments {
     pub(crate) fn new(map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> Result<Self> {
-        let widest = Arc::new(Assignment::new(map, avoided)?);
-        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), version, widest, groups: OnceLock::new() })
+        let (widest, (spread, members, groups)) = (Arc::new(Assignment::new(map, avoided)?), Default::default());
+        Ok(Self { map: map.clone(), avoided: avoided.to_vec(), version, widest, spread, members, groups })
     }
 
-    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, avoided: &[NodeId], version: ClusterVersion) -> bool {
-        Arc::ptr_eq(&self.map, map) && self.avoided == avoided && self.version == version
+    pub(crate) fn avoiding(&self, avoided: &[NodeId]) -> Result<Self> {
+        Ok(Self { members: self.members.clone(), ..Self::new(&self.map, avoided, self.version)? })
+    }
+
+    pub(crate) fn follow_from(&self, map: &Arc<ShardMap>, version: ClusterVersion) -> bool {
+        Arc::ptr_eq(&self.map, map) && self.version == version
+    }
+
+    pub fn avoided(&self) -> &[NodeId] {
+        &self.avoided
     }
 
     pub fn within(&self, group: Option<u8>) -> Result<Arc<Assignment>> {
-        let Some(group) = group else { return Ok(self.widest.clone()) };
-        if let Some(reassignment) = crate::Reassignment::of_code(group) {
-            return Ok(Arc::new(reassignment.apply(&self.widest, &self.map, &self.avoided)));
+        let Some(group) = group.map(usize::from) else { return Ok(self.widest.clone()) };
+        let known = self.groups.get(group).ok_or_else(|| Error::internal("there is no such replica group"))?;
+        let members =
+            || self.members.get_or_init(|| placement::replica_groups(&self.map, self.version >= ClusterVersion::V9));
+        Ok(known.get_or_init(|| Arc::new(self.among(&members()[group]))).clone())
+    }
+
+    /// The best assignment for a statement in this group, or on all nodes. The `seed` rounds the shares of the `loads`.
+    pub fn choose(
+        &self,
+        group: Option<u8>,
+        snapshot: &Snapshot,
+        loads: Option<&[MachineLoad]>,
+        seed: u64,
+    ) -> Result<Arc<Assignment>> {
+        let mut usual = self.within(group)?;
+        if self.version < ClusterVersion::V10 {
+            return Ok(usual);
         }
-        let members = || members(&self.map, self.version >= ClusterVersion::V9);
-        let groups = self.groups.get_or_init(|| members().map(|members| Arc::new(self.among(members))));
-        groups.get(usize::from(group)).cloned().ok_or_else(|| Error::internal("there is no such replica group"))
+        let host_of = |node| snapshot.member(node).map(|member| member.address.ip());
+        if group.is_none() && !self.avoided.is_empty() {
+            usual = self.spread.get_or_init(|| heirs::spread(&usual, &self.map, &self.avoided, host_of).into()).clone();
+        }
+        let Some(loads) = loads else { return Ok(usual) };
+        let machine_of = |host| loads.binary_search_by_key(&host, |load| load.host).ok();
+        let members = snapshot.members().iter();
+        let mut nodes = Vec::from_iter(members.filter_map(|it| Some((it.id, machine_of(it.address.ip())?))));
+        // A voter's own threads have the most other work, and every commit waits for them.
+        nodes.sort_by_key(|(node, _)| !snapshot.voters().contains(node));
+        let grain = if group.is_some() { Grain::Nodes } else { Grain::Shards };
+        Ok(heirs::relieve(&usual, (&self.map, &self.avoided), (loads, &nodes), grain, seed).into())
+    }
+
+    /// How to tell the other nodes of an assignment that differs little from the group's.
+    pub fn name(&self, assignment: &Assignment, group: Option<u8>) -> Result<Owners> {
+        Owners::naming(assignment, group, &*self.within(group)?, &self.map)
+    }
+
+    pub(crate) fn named(&self, owners: &Owners) -> Result<Arc<Assignment>> {
+        match owners {
+            Owners::FirstReplicas => self.within(None),
+            &Owners::Group(group) => match owners::by_older_code(group, &self.widest, &self.map, &self.avoided) {
+                Some(assignment) => Ok(assignment.into()),
+                None => self.within(Some(group)),
+            },
+            Owners::Except { group, shards } => {
+                Ok(owners::with_exceptions(&*self.within(*group)?, shards, &self.map, &self.avoided)?.into())
+            }
+        }
     }
 
     /// A shard whose replicas among the `members` are all avoided keeps its usual owner.
-    fn among(&self, members: Vec<NodeId>) -> Assignment {
-        let usable = members.into_iter().filter(|node| !self.avoided.contains(node));
+    fn among(&self, members: &[NodeId]) -> Assignment {
+        let usable = members.iter().copied().filter(|node| !self.avoided.contains(node));
         let mut loads: BTreeMap<_, _> = usable.map(|node| (node, 0)).collect();
         self.widest.with_owners(|position, usual| {
             let holders = self.map.shards[position].replicas.iter().map(|replica| replica.node);
@@ -55,74 +114,6 @@ impl Assignments {
             owner
         })
     }
-}
-
-/// A node, and the positions of its shards.
-struct Holder {
-    node: NodeId,
-    shards: Vec<usize>,
-    /// How many groups it is in so far.
-    groups: usize,
-}
-
-fn members(map: &ShardMap, follows_neighbours: bool) -> [Vec<NodeId>; REPLICA_GROUPS] {
-    let mut shards_of = BTreeMap::<NodeId, Vec<usize>>::new();
-    for (position, shard) in map.shards.iter().enumerate() {
-        shard.replicas.iter().for_each(|replica| shards_of.entry(replica.node).or_default().push(position));
-    }
-    let mut holders = Vec::from_iter(shards_of.into_iter().map(|(node, shards)| Holder { node, shards, groups: 0 }));
-    let mut holders_of = vec![Vec::new(); map.shards.len()];
-    for (place, holder) in holders.iter().enumerate() {
-        holder.shards.iter().for_each(|&shard| holders_of[shard].push(place));
-    }
-    std::array::from_fn(|_| {
-        let chosen = cover(&holders, &holders_of, follows_neighbours);
-        chosen.iter().for_each(|&place| holders[place].groups += 1);
-        chosen.into_iter().map(|place| holders[place].node).collect()
-    })
-}
-
-/// The greedy set cover: again and again, the holder whose shards the chosen ones most often lack. One that is in a
-/// group already counts for less, so that the groups share few nodes.
-///
-/// If it `follows_neighbours`, a tie goes to the holder with most shards whose other holders would all be partly wasted.
-/// That finds the layout's stride in whatever order the nodes were dealt their shards. Other ties go to the lowest id.
-fn cover(holders: &[Holder], holders_of: &[Vec<usize>], follows_neighbours: bool) -> Vec<usize> {
-    let (mut replicas, mut chosen) = (vec![0_u8; holders_of.len()], Vec::new());
-    let mut lacking = Vec::from_iter(holders.iter().map(|holder| holder.shards.len()));
-    let mut is_spoilt = Vec::from_iter(holders.iter().map(|holder| holder.groups > 0));
-    let mut is_last_hope = vec![false; holders_of.len()];
-    let mut last_hopes = vec![0; holders.len()];
-    let bid = |place: usize, lacking: &[usize]| {
-        let Holder { shards, groups, .. } = &holders[place];
-        (1000 * lacking[place]).div_ceil(shards.len()) << (REPLICA_GROUPS - groups)
-    };
-    let mut bids = Vec::from_iter((0..holders.len()).map(|place| bid(place, &lacking)));
-    while let Some((1.., _, Reverse(place))) =
-        (0..holders.len()).map(|at| (bids[at], last_hopes[at], Reverse(at))).max()
-    {
-        chosen.push(place);
-        let mut spoilt = Vec::new();
-        for &shard in &holders[place].shards {
-            replicas[shard] += 1;
-            for &other in holders_of[shard].iter().filter(|_| replicas[shard] == 1) {
-                lacking[other] -= 1;
-                bids[other] = bid(other, &lacking);
-                spoilt.extend((!std::mem::replace(&mut is_spoilt[other], true)).then_some(other));
-            }
-        }
-        for &shard in spoilt.iter().flat_map(|&other| &holders[other].shards).filter(|_| follows_neighbours) {
-            if let Ok(&last) = holders_of[shard].iter().filter(|&&other| !is_spoilt[other]).exactly_one() {
-                last_hopes[last] += usize::from(!std::mem::replace(&mut is_last_hope[shard], true));
-            }
-        }
-    }
-    chosen.retain(|&place| {
-        let is_needed = holders[place].shards.iter().any(|&shard| replicas[shard] == 1);
-        holders[place].shards.iter().filter(|_| !is_needed).for_each(|&shard| replicas[shard] -= 1);
-        is_needed
-    });
-    chosen
 }
 
 #[cfg(test)]

@@ -27,6 +27,7 @@ mod disk;
 mod drains;
 mod first_node;
 mod forgetting;
+mod full_machines;
 mod growth;
 mod history;
 mod history_at_risk;
@@ -35,6 +36,7 @@ mod kept_work;
 #[allow(dead_code)]
 #[path = "../../../tests/known_bug.rs"]
 mod known_bug;
+mod large_cuts;
 mod late_commits;
 mod links;
 mod logins;

@@ -147,7 +147,7 @@ impl TransportNode {
             } else if peer.is_none() && has_restarted && node != self.me() {
                 // A process that has only listened on it has not named itself. A ping makes it do so, or draws a reset if it
                 // has gone with its machine's power. Otherwise the next statement would get that reset, and blame the new one.
-                connection.send_control(&mut connection.state.lock(), Frame::empty(Kind::Ping, 0));
+                connection.ping();
             }
         }
     }
@@ -165,12 +165,6 @@ impl Connection {
         node.fence(self.peer, incarnation);
         let latest = node.incarnations.latest(self.peer);
         if incarnation == latest {
-            // The peer may only ever send one-way messages. It must still learn whom it talks to, or it would keep the
-            // connection after this process has lost its power, and blame the next one for the reset.
-            let (own, mut state) = (*node.incarnations.own.borrow(), self.state.lock());
-            if let Some(own) = own.filter(|_| !state.ends.has_named_own) {
-                self.send_control(&mut state, Frame::new(Kind::Incarnation, OF_SENDER, model::encode(&own)));
-            }
             return Ok(());
         }
         node.stop_choosing(self);
