@@ -22,6 +22,8 @@ QUERIES = [
     "SELECT g, sum(r * (n % 5)) FROM (SELECT g, n, rank() OVER (PARTITION BY m % 99 ORDER BY s) AS r FROM wide) w"
     " GROUP BY g ORDER BY g",
 ]
+REBUILT = "SELECT n, k, md5(s || k) AS t FROM wide, generate_series(1, 5) AS numbers (k)"
+CHECKSUM = "SELECT count(*), sum(n * k), min(t), max(t) FROM rebuilt"
 RUNNING = """SELECT id::text, attempts FROM shardline.queries
     WHERE username LIKE 'limited%' AND state = 'running' AND waiting_for IS NULL AND attempts > 0 AND progress < 1
     AND query LIKE '%generate_series%'"""
@@ -47,6 +49,19 @@ def analyze(stage: Stage, position: int) -> None:
             call.rows, call.expected = client.ask(QUERIES[call.number]), answers[call.number]
 
 
+def rebuild(stage: Stage, _: int) -> None:
+    """A long write, which gives way to the queries."""
+    client = Client(stage, "rebuilder", f"{SETTINGS}; SET shardline.size_scale = 20")
+    with duckdb.connect(config={"threads": 1}) as oracle:
+        oracle.execute(f"{TABLE}; CREATE TABLE rebuilt AS {REBUILT}")
+        answer = plain(oracle.execute(CHECKSUM).fetchall())
+    while stage.goes_on():
+        with client.call("rebuild") as call:
+            client.ask(f"BEGIN; CREATE TABLE rebuilt AS {REBUILT} DISTRIBUTED BY (t)")
+            call.rows, call.expected = client.ask(CHECKSUM), answer
+            client.ask("ROLLBACK")
+
+
 def watch(stage: Stage, _: int) -> None:
     admin = Client(stage, "crowd", SETTINGS)
     while stage.goes_on():
@@ -67,4 +82,5 @@ def judge(record: list[Call]) -> Iterator[Breach]:
             yield "a resource group ran more statements than it may", two
 
 
-SCENE = Scene(set_up, [*[analyze] * len(USERS), watch], judge, {"heavy query": (), "running": ()})
+ERRORS: dict[str, tuple[str, ...]] = {"heavy query": (), "rebuild": (), "running": ()}
+SCENE = Scene(set_up, [*[analyze] * len(USERS), rebuild, watch], judge, ERRORS)

@@ -41,8 +41,9 @@ const FLOOR_DIVISOR: u32 = 8;
 /// Far below every timeout that a resting task may be running.
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
-/// A node sends this much in the time that its link's queue lately was too long. So about this much of its bytes are in it.
-const QUEUED_BYTES: usize = 16 << 10;
+/// For each of its cores, a machine sends this much in the time by which its link's queue has lately been too long. So about
+/// this much is in that queue.
+const QUEUED_BYTES: usize = 64 << 10;
 
 /// Round trips differ by this much even on an idle link, since they wake two threads.
 const TOLERATED_DELAY: Duration = Duration::from_millis(2);
@@ -55,7 +56,7 @@ const AVERAGED_PROBES: u32 = 8;
 /// A round trip is timed this often at most, and only while background work sends.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 
-/// One peer that was paused must not stop the sending to all others. It makes a floor of 400 KB a second.
+/// One peer that was paused must not stop the sending to all others. It makes a floor of 1.6 MB a second for each core.
 const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(40);
 
 /// What is assumed of a link until it has been measured.
@@ -85,6 +86,7 @@ struct State {
     probed_at: Option<Instant>,
     /// The average of what round trips have lately taken too long.
     link_delay: Duration,
+    threads: u32,
     threads_per_core: u32,
 }
 
@@ -96,6 +98,7 @@ impl Default for Throttle {
             sends_from: None,
             probed_at: None,
             link_delay: FIRST_DELAY,
+            threads: 1,
             threads_per_core: 1,
         };
         Self { state: Mutex::new(state), senders: tokio::sync::Mutex::default() }
@@ -108,9 +111,11 @@ impl Throttle {
         watch::current()?.0.account.throttle()
     }
 
-    /// How many working threads all nodes of this machine have for each of its cores. They divide the floor among them.
-    pub fn set_threads_per_core(&self, threads: usize) {
-        self.state.lock().threads_per_core = threads.max(1) as u32;
+    /// The node has so many working `threads`, and all nodes of its machine have so many for each core. That is its part of
+    /// the machine's floors.
+    pub fn set_share(&self, threads: usize, threads_per_core: usize) {
+        let mut state = self.state.lock();
+        (state.threads, state.threads_per_core) = (threads.max(1) as u32, threads_per_core.max(1) as u32);
     }
 
     /// Somebody waits for work that this node is doing.
@@ -146,18 +151,18 @@ impl Throttle {
             return UNMEASURED.set((cpu, waited_before));
         }
         // A node without threads of its own, as in the simulation, learns nothing from the real machine.
-        let pool = Handle::try_current().ok().filter(|pool| pool.runtime_flavor() == RuntimeFlavor::MultiThread);
-        let waited = pool.as_ref().and_then(|_| waited_for_a_core());
+        let has_threads = Handle::try_current().is_ok_and(|pool| pool.runtime_flavor() == RuntimeFlavor::MultiThread);
+        let waited = has_threads.then(waited_for_a_core).flatten();
         UNMEASURED.set((Duration::ZERO, waited));
-        if let (Some(pool), Some(before), Some(waited)) = (pool, waited_before, waited) {
-            self.add_wait(cpu, waited.saturating_sub(before), pool.metrics().num_workers() as u32);
+        if let Some((before, waited)) = waited_before.zip(waited) {
+            self.add_wait(cpu, waited.saturating_sub(before));
         }
     }
 
-    /// One of so many `threads` has worked for `cpu`, and meanwhile has `waited` for a core.
-    fn add_wait(&self, cpu: Duration, waited: Duration, threads: u32) {
+    /// A thread has worked for `cpu`, and meanwhile has `waited` for a core.
+    fn add_wait(&self, cpu: Duration, waited: Duration) {
         let (mut state, now) = (self.state.lock(), Instant::now());
-        let rest = rest_after(cpu, waited, state.threads_per_core) / threads;
+        let rest = rest_after(cpu, waited, state.threads_per_core) / state.threads;
         state.works_from = Some((state.works_from.map_or(now, |at| at.max(now)) + rest).min(now + LONGEST_REST));
     }
 
@@ -173,7 +178,8 @@ impl Throttle {
         }
         let (mut state, now) = (self.state.lock(), Instant::now());
         let began = sends_from.filter(|&at| now.duration_since(at) < TIMER_SLACK).unwrap_or(now);
-        let pause = state.link_delay.mul_f64(bytes as f64 / QUEUED_BYTES as f64);
+        let pause =
+            state.link_delay.mul_f64(bytes as f64 / QUEUED_BYTES as f64) * state.threads_per_core / state.threads;
         state.sends_from = Some(began + pause.min(LONGEST_PAUSE));
         let is_due = state.probed_at.is_none_or(|at| now.duration_since(at) >= PROBE_EVERY);
         if is_due {
@@ -270,8 +276,9 @@ mod tests {
         let pause_after_one_piece = |has_foreground: bool, delay| {
             let (throttle, start) = (Throttle::default(), Instant::now());
             throttle.state.lock().foreground_at = far_ahead().filter(|_| has_foreground);
+            throttle.set_share(2, 4);
             (0..200).for_each(|_| throttle.note_link_delay(delay));
-            assert_eq!(throttle.admit_bytes(QUEUED_BYTES).now_or_never(), Some(has_foreground));
+            assert_eq!(throttle.admit_bytes(QUEUED_BYTES / 2).now_or_never(), Some(has_foreground));
             let State { sends_from, probed_at, .. } = *throttle.state.lock();
             (sends_from.unwrap_or(start) - probed_at.unwrap_or(start)).as_secs_f64().mul_add(1000.0, 0.5) as u32
         };

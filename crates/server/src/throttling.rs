@@ -22,7 +22,7 @@ pub async fn inform(throttle: Arc<Throttle>, catalog: Catalog, threads: usize) {
         let host = latest.member(catalog.me()).map(|me| me.address.ip());
         let here =
             latest.members().iter().filter(|it| it.state == MemberState::Active && Some(it.address.ip()) == host);
-        throttle.set_threads_per_core((here.count() * threads).div_ceil(cores));
+        throttle.set_share(threads, (here.count() * threads).div_ceil(cores));
         drop(latest);
         tokio::time::sleep(LOOK_EVERY).await;
         if changes.changed().await.is_err() {
