@@ -31,22 +31,21 @@ const MEASURED_WORK: Duration = Duration::from_millis(1);
 /// A thread that waits for no more than this part of its work has met only the short turns of threads that pass messages on.
 const TOLERATED_WAIT_DIVISOR: u32 = 4;
 
-/// For any longer wait it rests this many times as long. So it has about the weight of a niceness of 12, but among all
-/// threads of the machine.
-const REST_PER_WAIT: u32 = 16;
+/// For any longer wait it rests this many times as long. More costs too much where a hypervisor delays every thread.
+const REST_PER_WAIT: u32 = 8;
 
 /// Rests never leave a machine's background work less than this part of its cores.
-const FLOOR_DIVISOR: u32 = 8;
+const FLOOR_DIVISOR: u32 = 4;
 
 /// Far below every timeout that a resting task may be running.
 const LONGEST_REST: Duration = Duration::from_millis(100);
 
 /// For each of its cores, a machine sends this much in the time by which its link's queue has lately been too long. So about
 /// this much is in that queue.
-const QUEUED_BYTES: usize = 64 << 10;
+const QUEUED_BYTES: usize = 128 << 10;
 
-/// Round trips differ by this much even on an idle link, since they wake two threads.
-const TOLERATED_DELAY: Duration = Duration::from_millis(2);
+/// Round trips differ by this much even on an idle link, since they wake two threads, and perhaps two virtual cores.
+const TOLERATED_DELAY: Duration = Duration::from_millis(4);
 
 /// After one very long row.
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
@@ -56,8 +55,8 @@ const AVERAGED_PROBES: u32 = 8;
 /// A round trip is timed this often at most, and only while background work sends.
 const PROBE_EVERY: Duration = Duration::from_millis(20);
 
-/// One peer that was paused must not stop the sending to all others. It makes a floor of 1.6 MB a second for each core.
-const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(40);
+/// One peer that was paused must not stop the sending to all others. It makes a floor of 5.2 MB a second for each core.
+const LONGEST_COUNTED_DELAY: Duration = Duration::from_millis(25);
 
 /// What is assumed of a link until it has been measured.
 const FIRST_DELAY: Duration = Duration::from_millis(4);
@@ -262,8 +261,8 @@ mod tests {
         assert!(matches!(machine(4, 2, 2), (0.499.., 1.0)));
         // Without rests these would be 4.5 and 8.
         let (beside_one, beside_eight) = (machine(2, 8, 1), machine(2, 8, 8));
-        assert!(beside_one.0 > 0.15 && beside_one.1 < 1.5, "{beside_one:?}");
-        assert!(beside_eight.0 > 0.12 && beside_eight.1 < 4.8, "{beside_eight:?}");
+        assert!(beside_one.0 > 0.25 && beside_one.1 < 2.0, "{beside_one:?}");
+        assert!(beside_eight.0 > 0.24 && beside_eight.1 < 6.0, "{beside_eight:?}");
     }
 
     /// Later than any test ends.
@@ -282,7 +281,11 @@ mod tests {
             let State { sends_from, probed_at, .. } = *throttle.state.lock();
             (sends_from.unwrap_or(start) - probed_at.unwrap_or(start)).as_secs_f64().mul_add(1000.0, 0.5) as u32
         };
-        assert_eq!([1, 12, 60_000].map(|millis| pause_after_one_piece(true, MS * millis)), [0, 10, 40]);
+        let delays = [TOLERATED_DELAY, TOLERATED_DELAY + 10 * MS, 60_000 * MS];
+        assert_eq!(
+            delays.map(|delay| pause_after_one_piece(true, delay)),
+            [0, 10, LONGEST_COUNTED_DELAY.as_millis() as u32]
+        );
         assert_eq!(pause_after_one_piece(false, 60_000 * MS), 0);
     }
 

@@ -42,7 +42,7 @@ fn a_long_write_gives_way_on_a_crowded_network_and_outlives_a_node_meanwhile() {
         };
         let alone = write(&mut cluster, |_, _| {});
         let beside_queries = write(&mut cluster, |cluster, _| query(cluster));
-        assert!(beside_queries > alone * 3 / 2, "{alone:?} alone, {beside_queries:?} beside queries");
+        assert!(beside_queries > alone * 8 / 7, "{alone:?} alone, {beside_queries:?} beside queries");
         write(&mut cluster, |cluster, second| match second {
             6 => cluster.kill(4),
             _ => query(cluster),
