@@ -57,6 +57,7 @@ mod single_files;
 mod sluggish;
 mod streams;
 mod system;
+mod throttling;
 mod unfit;
 mod views;
 mod wide_flushes;
