@@ -1,6 +1,6 @@
 //! Statements that make several changes at once, beside other sessions and through the death of a node.
 
-use crate::harness::{Cluster, patiently};
+use crate::harness::{Client, Cluster, patiently};
 
 const TOTALS: &str = "SELECT (SELECT sum(id) FROM live), (SELECT sum(id) FROM archive)";
 
@@ -58,8 +58,8 @@ async fn a_race_loses_no_row_and_no_function() {
     assert_eq!(second.row(TOTALS).await, "NULL|7");
 }
 
-#[tokio::test]
-async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
+/// Runs a statement that returns the rows of `live`, while another user takes all spill space.
+async fn losing_spill_space(sql: &str) -> (Cluster, Client) {
     let cluster = Cluster::on_files_with(1, "--memory 128MiB --threads 2 --spill 40MiB").await;
     let client = cluster.connect(1).await;
     client.run("CREATE TABLE live AS SELECT id, md5(id::text) AS s FROM generate_series(1::bigint, 600000) id").await;
@@ -73,10 +73,22 @@ async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
         assert_eq!(ann.state("SELECT md5(n::text) FROM generate_series(1, 100000000) n ORDER BY 1").await, "53100");
         cluster.open_gate("write");
     };
-    let sql = "WITH gone AS (DELETE FROM live RETURNING *) INSERT INTO archive SELECT * FROM gone";
     tokio::join!(client.run(sql), take_all_space);
     cluster.until_logged(1, "taken back").await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn a_move_starts_again_if_its_spill_space_is_taken_back() {
+    let sql = "WITH gone AS (DELETE FROM live RETURNING *) INSERT INTO archive SELECT * FROM gone";
+    let (_cluster, client) = losing_spill_space(sql).await;
     assert_eq!(client.row(TOTALS).await, "NULL|180000300000");
+}
+
+#[tokio::test]
+async fn a_write_that_returns_its_rows_starts_again_if_its_spill_space_is_taken_back() {
+    let (_cluster, client) = losing_spill_space("DELETE FROM live WHERE id > 2 RETURNING *").await;
+    assert_eq!(client.row(TOTALS).await, "3|NULL");
 }
 
 #[tokio::test]

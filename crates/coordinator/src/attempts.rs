@@ -1,20 +1,21 @@
 //! The retry loop: a statement makes attempts on one snapshot until one succeeds, or no other can.
 //!
-//! A failure that another plan can cure is handled here. What follows the failure of a node is up to `failover`.
+//! `approach` decides what follows a failure that another plan can cure, and `failover` what follows the failure of a node.
 
-use std::{pin::pin, sync::atomic::Ordering::Relaxed, time::Duration};
+use std::{pin::pin, sync::atomic::Ordering::Relaxed};
 
 use catalog::{Class, Segment, Snapshot, Ticket};
 use executor::Finished;
 use futures::FutureExt;
 use health::Monitor;
 use model::{Assignment, Error, NodeId, Result, SqlState, plan::Nodes};
-use planner::Technique;
+use planner::{Settings, Technique};
 use timeouts::{Deadline, LAST_TRY, STARVED_GIVES_UP_AFTER};
 use tokio::time::timeout;
 
 use crate::{
     Run,
+    approach::{Approach, Cause, Evidence, Flaw},
     retry::{Retries, Setback, Work, is_gone, neighbours_of},
     stages::Planned,
 };
@@ -27,6 +28,7 @@ impl Run {
             Vec::new()
         };
         self.keep_nothing();
+        self.approach = self.approach.for_next_query();
         // Only a query is sure to be able to start again without them.
         if !matches!(work, Work::Query(..)) {
             self.derived.tables.clear();
@@ -35,17 +37,17 @@ impl Run {
         self.use_later_replicas(&latest, &self.scope.node.catalog.silent());
         let (node, snapshot) = (self.scope.node.clone(), self.view.snapshot.clone());
         let mut retries = Retries::new(&snapshot, self, &work);
-        let mut has_left_point_plan = false;
+        let began_with = self.approach;
         loop {
-            let cost_before = self.totals.cost_seconds;
+            let (cost_before, mut was_in_group) = (self.totals.cost_seconds, false);
             self.derived.used = None;
-            let had_tried_a_group = self.has_tried_a_group;
+            retries.hold_back_if_due().await;
             let outcome = tokio::select! {
                 biased;
-                outcome = Box::pin(self.try_once(&work, &mut retries)) => outcome,
+                outcome = Box::pin(self.try_once(&work, &mut retries, &mut was_in_group)) => outcome,
                 error = node.until_unfit() => Err(error.into()),
             };
-            match outcome {
+            let failure = match outcome {
                 Ok(finished) => {
                     let lacks_replica = |segment: &Segment| {
                         snapshot.shard_at(segment.hashes.0).replicas.iter().any(|it| !segment.holders.contains(it))
@@ -54,90 +56,120 @@ impl Run {
                         retries.failover.did_without_a_replica();
                     }
                     Deadline::current().set_left(retries.time_for_catalog(&work).max(LAST_TRY));
-                    if has_left_point_plan && self.explain {
+                    let has_point_plans = |approach: Approach| !approach.without.has(Technique::PointLookups);
+                    if self.explain && has_point_plans(began_with) && !has_point_plans(self.approach) {
                         self.explanation
                             .insert(0, "Planned again: a point plan met too many rows, and was given up".into());
                     }
                     if let Work::Query(query, _) = &work {
                         self.tell_adviser(query, self.totals.cost_seconds - cost_before);
                     }
+                    self.approach = self.approach.after_any(was_in_group);
                     return Ok(finished);
                 }
+                Err(Setback::Failed(error)) => Some((error, None)),
+                Err(Setback::Flawed(error, flaw)) => Some((error, Some(flaw))),
                 // It was preempted. That is no failure, so the time that it ran counts against nobody.
                 Err(Setback::GaveWay) => {
                     self.ticket.give_way();
+                    None
                 }
-                Err(Setback::Moved(node)) => retries.moved(node),
-                Err(Setback::Failed(_)) if self.gives_up_kept_work() => {}
-                Err(Setback::Failed(error)) if error.state == SqlState::TOO_MUCH_TO_FETCH => {
-                    // No node has failed, so the ordinary plan may still use a replica group.
-                    (has_left_point_plan, self.has_tried_a_group) = (true, had_tried_a_group);
-                    self.scope.settings.without = self.scope.settings.without.with(Technique::PointLookups);
+                Err(Setback::Moved(node)) => {
+                    retries.moved(node);
+                    None
                 }
-                // If the row counts, it overflows again after the joins.
-                Err(Setback::Failed(_)) if std::mem::take(&mut self.doubts_overflow) && work.can_start_again() => {
-                    let without = self.scope.settings.without.with(Technique::EarlyAggregation);
-                    self.scope.settings.without = without.with(Technique::EarlyFilters);
-                }
-                // If the row counts, it fails again where the query has the condition.
-                Err(Setback::Failed(error)) if error.state == SqlState::FAILED_EARLY => {
-                    self.has_tried_a_group = had_tried_a_group;
-                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyFilters);
-                }
-                // All nodes together have three times the room of a replica group.
-                Err(Setback::Failed(error))
-                    if self.has_tried_a_group != had_tried_a_group
-                        && matches!(error.state, SqlState::OUT_OF_MEMORY | SqlState::DISK_FULL)
-                        && memory::check().is_ok() => {}
-                Err(Setback::Failed(error)) if let (SqlState::STRAGGLER, Some(slow)) = (error.state, error.culprit) => {
-                    tracing::warn!(query = %self.id, node = %slow, "a statement starts again without a slow node");
-                    self.stragglers_avoided += 1;
-                    retries.failover.doubt(slow);
-                    node.catalog.name_straggler(slow);
-                }
-                Err(Setback::Failed(error))
-                    if work.can_start_again()
-                        && memory::check().is_ok()
-                        && self.ticket.ask_to_run_alone(&error, self.scope.canceller.plan_bytes().load(Relaxed)) =>
-                {
-                    tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
-                    // Before the next plan is made, since planning may be what lacked the memory.
-                    Box::pin(self.wait_for_ticket(f64::INFINITY, false)).await?;
-                }
-                // If a node is at fault, this attempt's time counts when the next one fails too.
-                Err(Setback::Failed(error)) if self.gives_up_derived(&error) => continue,
-                // If the row is one that the reader may see, it fails again above the barrier.
-                Err(Setback::Failed(error)) if self.may_be_of_hidden_row(&error, &work) => {
-                    self.has_tried_a_group = had_tried_a_group;
-                    self.scope.settings.without = self.scope.settings.without.with(Technique::EarlyFilters);
-                }
-                Err(Setback::Failed(error)) => {
-                    let culprit = self.culprit_of(&error, &work, retries.idle()).await?;
-                    // A replica that is made while the statement waits for a shard has had nobody to get the files from.
-                    if !retries.failover.hopes_for_a_return() {
-                        latest = node.catalog.latest();
-                    }
-                    if self.use_later_replicas(&latest, &[retries.failover.avoided(), &[culprit]].concat()) {
-                        retries.failover.set_map(self.view.snapshot.shard_map().as_ref().clone());
-                    }
-                    self.lacks_files |=
-                        (error.is_bad_replica || error.is_local_to_files()) && culprit == node.catalog.me();
-                    retries.failed(error, culprit, neighbours_of(&self.view.snapshot, culprit)).boxed().await?;
-                }
+                Err(Setback::NodesAreBack) => None,
+            };
+            let failure = failure.map(|(error, flaw)| (self.cause_of(&error, flaw, was_in_group, &work), error));
+            self.approach = Box::pin(self.next_approach(failure.as_ref(), was_in_group, &work)).await?;
+
+            // A replica that is made while the statement waits for a shard has had nobody to get the files from.
+            if !retries.failover.hopes_for_a_return() {
+                latest = node.catalog.latest();
             }
-            work.loss_of_input().cloned().map_or(Ok(()), Err)?;
-            retries.attempt.restart();
+            let mut out = retries.failover.avoided().to_vec();
+            out.extend(failure.as_ref().and_then(|it| if let Cause::Node(node, _) = it.0 { Some(node) } else { None }));
+            if self.use_later_replicas(&latest, &out) {
+                retries.failover.set_map(self.view.snapshot.shard_map().as_ref().clone());
+            }
+            match failure {
+                // If a node is at fault, this attempt's time counts when the next one fails too.
+                Some((Cause::DerivedTable, error)) => self.give_up_derived(&error),
+                Some((cause, error)) => {
+                    Box::pin(self.act_on(cause, error, &mut retries)).await?;
+                    retries.attempt.restart();
+                }
+                None => retries.attempt.restart(),
+            }
         }
     }
 
-    /// Whether the attempt was planned without the query's barriers, and anything but a node, a constraint, a rival or a stop
-    /// has ended it. What an expression can raise is not listed, so that no new function can be forgotten.
-    fn may_be_of_hidden_row(&self, error: &Error, work: &Work) -> bool {
-        matches!(work, Work::Query(query, _) if query.has_barrier())
-            && !self.scope.settings.without.has(Technique::EarlyFilters)
-            && error.culprit.is_none()
-            && !matches!(&error.state.as_str()[..2], "23" | "40" | "57" | "58")
-            && memory::check().is_ok()
+    /// The session's, less what the statement has had to give up.
+    pub(crate) fn settings(&self) -> Settings {
+        let without = self.scope.settings.without.iter().chain(self.approach.without.iter()).collect();
+        Settings { without, ..self.scope.settings }
+    }
+
+    fn cause_of(&mut self, error: &Error, flaw: Option<Flaw>, was_in_group: bool, work: &Work) -> Cause {
+        let has_barrier = matches!(work, Work::Query(query, _) if query.has_barrier());
+        let evidence = Evidence {
+            flaw,
+            was_in_group,
+            saw_hidden_rows: has_barrier && !self.settings().without.has(Technique::EarlyFilters),
+            doubts_derived: self.doubts_derived(error),
+            could_run_alone: self.ticket.could_run_alone(error, self.scope.canceller.plan_bytes().load(Relaxed)),
+            is_stopped: memory::check().is_err(),
+        };
+        Cause::of(error, evidence, self.scope.node.catalog.me())
+    }
+
+    /// The error for the client, if there can be no other attempt. Without a `failure`, the last one was dropped on purpose.
+    async fn next_approach(
+        &mut self,
+        failure: Option<&(Cause, Error)>,
+        was_in_group: bool,
+        work: &Work,
+    ) -> Result<Approach> {
+        // Files that are gone because the transaction's lease ran out are no lost data.
+        if let Some((Cause::Node(..) | Cause::Statement, error)) = failure
+            && error.state == SqlState::DATA_CORRUPTED
+        {
+            self.scope.node.catalog.check_leases(self.view.snapshot.version(), self.view.intent).await?;
+        }
+        match (failure, work.loss_of_input()) {
+            (Some((cause, error)), Some(_)) if !cause.is_internal() => Err(error.clone()),
+            (_, Some(loss)) => Err(loss.clone()),
+            (Some((cause, error)), None) => self.approach.after(*cause, was_in_group).ok_or_else(|| error.clone()),
+            (None, None) => Ok(self.approach.after_any(was_in_group)),
+        }
+    }
+
+    /// Tells those who must know of the cause, and waits for whatever the next attempt needs.
+    async fn act_on(&mut self, cause: Cause, error: Error, retries: &mut Retries<'_>) -> Result<()> {
+        let catalog = self.scope.node.catalog.clone();
+        match cause {
+            Cause::Straggler(slow) => {
+                tracing::warn!(query = %self.id, node = %slow, "a statement starts again without a slow node");
+                retries.failover.doubt(slow);
+                catalog.name_straggler(slow);
+            }
+            Cause::Crowded => {
+                tracing::warn!(query = %self.id, %error, "a statement waits for more room, and starts again");
+                self.ticket.run_alone();
+                // Before the next plan is made, since planning may be what lacked the memory.
+                self.wait_for_ticket(f64::INFINITY, false).await?;
+            }
+            Cause::Node(culprit, _) => {
+                tracing::warn!(query = %self.id, %error, "an attempt failed");
+                // Such a node needs seconds for each step, so the deadline would pass unnoticed.
+                if retries.idle() >= STARVED_GIVES_UP_AFTER && catalog.health().read(Monitor::is_badly_starved) {
+                    return Err(error.with_hint("This node is starved of CPU. Connect to another."));
+                }
+                retries.failed(error, culprit, neighbours_of(&self.view.snapshot, culprit)).boxed().await?;
+            }
+            _ => {}
+        }
+        Ok(())
     }
 
     /// Gives the shards whose replicas are all gone or `out` those that were made since the snapshot. Says whether there are any.
@@ -147,7 +179,12 @@ impl Run {
         !replicas.is_empty()
     }
 
-    async fn try_once(&mut self, work: &Work, retries: &mut Retries<'_>) -> Result<Finished, Setback> {
+    async fn try_once(
+        &mut self,
+        work: &Work,
+        retries: &mut Retries<'_>,
+        is_in_group: &mut bool,
+    ) -> Result<Finished, Setback> {
         let avoided = &retries.begin()[..];
         match work {
             Work::Query(query, goal) => {
@@ -155,27 +192,29 @@ impl Run {
                 let wanted_back = ticket.wanted_back();
                 let anew = retries.begin_anew(self, work).boxed().await.filter(|anew| anew != avoided);
                 let (kept, avoided) = (kept.filter(|_| anew.is_none()), anew.as_deref().unwrap_or(avoided));
-                if kept.is_none() && self.totals.attempts == 0 && !self.derived.are_given_up {
+                if kept.is_none() && self.totals.attempts == 0 && self.approach.uses_derived {
                     self.catch_up_with_derived(query);
                 }
                 let planned = kept.map_or_else(|| self.plan(query, goal, avoided), Ok)?;
+                *is_in_group = planned.group.is_some();
                 tokio::select! {
-                    finished = self.run_stages(planned, None, avoided) => Ok(finished?),
+                    finished = self.run_stages(planned, None, avoided) => finished,
                     () = wanted_back => Err(Setback::GaveWay),
                     setback = retries.bad_news(work).boxed() => Err(setback),
                 }
             }
             Work::Load(query, goal, rows) => {
                 let planned = self.plan(query, goal, avoided)?;
+                *is_in_group = planned.group.is_some();
                 tokio::select! {
-                    finished = self.run_stages(planned, Some(rows), avoided) => Ok(finished?),
+                    finished = self.run_stages(planned, Some(rows), avoided) => finished,
                     setback = retries.bad_news(work).boxed() => Err(setback),
                 }
             }
             Work::Analyze(stage, table) => {
                 let stage = &mut stage.clone();
                 // A replicated table is read here, unless this node cannot get its files.
-                if self.lacks_files
+                if self.approach.lacks_files
                     && let Nodes::Listed(readers) = &mut stage.jobs[0].nodes
                 {
                     let assignment = Assignment::new(self.view.snapshot.shard_map(), avoided)?;
@@ -222,23 +261,5 @@ impl Run {
         }
         drop((planned, place));
         Ok((admitted.await?, None))
-    }
-
-    /// The node that an attempt's failure is blamed on. If no other attempt could help, the error for the client.
-    async fn culprit_of(&mut self, error: &Error, work: &Work, idle: Duration) -> Result<NodeId> {
-        let catalog = &self.scope.node.catalog;
-        // Files that are gone because the transaction's lease ran out are no lost data.
-        if error.state == SqlState::DATA_CORRUPTED
-            && let Err(lapsed) = catalog.check_leases(self.view.snapshot.version(), self.view.intent).await
-        {
-            return Err(lapsed);
-        }
-        let culprit = error.culprit.filter(|_| work.can_start_again()).ok_or_else(|| error.clone())?;
-        tracing::warn!(query = %self.id, %error, "an attempt failed");
-        // Such a node needs seconds for each step, so the deadline would pass unnoticed.
-        if idle >= STARVED_GIVES_UP_AFTER && catalog.health().read(Monitor::is_badly_starved) {
-            return Err(error.clone().with_hint("This node is starved of CPU. Connect to another."));
-        }
-        Ok(culprit)
     }
 }

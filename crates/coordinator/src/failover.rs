@@ -26,6 +26,7 @@ use self::{
     moves::Moves,
     roster::{Reason, Roster},
 };
+use crate::approach::Flaw;
 
 pub struct Failover<'a> {
     roster: Roster<'a>,
@@ -80,6 +81,10 @@ pub struct Running {
 #[derive(Debug, PartialEq)]
 pub enum Setback {
     Failed(Error),
+    /// It has failed, and the fault may be its plan's.
+    Flawed(Error, Flaw),
+    /// It has ended between two waves, so that the next can use them. Or their return has shown that it may have ended them.
+    NodesAreBack,
     /// It was dropped to go around a node that is unwell or stopping.
     Moved(NodeId),
     /// The statement was asked to give up its ticket.
@@ -258,6 +263,16 @@ impl<'a> Failover<'a> {
     /// The nodes that the statement does without, or waits for, and that could be back.
     pub fn absent(&self) -> Vec<NodeId> {
         self.roster.absent()
+    }
+
+    /// The nodes that it does without only because of another in their failure domain.
+    pub fn neighbours(&self) -> Vec<NodeId> {
+        self.roster.neighbours()
+    }
+
+    /// Those that the next attempt would use and the running one does not. None if it would also do without others.
+    pub fn nodes_to_regain(&self, news: &News) -> Vec<NodeId> {
+        self.roster.nodes_to_regain(news)
     }
 
     /// Whether the statement has a shard without a replica, and the return of one would still save it.

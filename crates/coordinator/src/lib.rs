@@ -5,6 +5,7 @@
 //!
 //! It never knows who is asking, or through which protocol.
 
+mod approach;
 mod attempts;
 mod batch;
 mod canceller;

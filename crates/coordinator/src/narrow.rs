@@ -36,7 +36,7 @@ impl Run {
 
     /// A part is read by its shards, and so is everything after a node has failed to fetch a file.
     pub(crate) fn tables_to_read_whole(&self) -> Vec<TableId> {
-        if self.part.is_some() || self.lacks_files { Vec::new() } else { self.narrow.tables.clone() }
+        if self.part.is_some() || self.approach.lacks_files { Vec::new() } else { self.narrow.tables.clone() }
     }
 
     pub(crate) async fn allow_narrow_write(&mut self, table: &Table) -> Result<()> {

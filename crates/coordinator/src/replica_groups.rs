@@ -43,7 +43,7 @@ impl Run {
         let nodes = all.widest.owners().len();
         let is_allowed = !self.scope.settings.without.has(Technique::ReplicaGroups);
         // An attempt that has failed may need all the room that there is.
-        if nodes < LEAST_NODES || !is_allowed || !matches!(goal, Goal::Answer) || self.has_tried_a_group {
+        if nodes < LEAST_NODES || !is_allowed || !matches!(goal, Goal::Answer) || !self.approach.uses_groups {
             return Ok(None);
         }
         let granted = self.ticket.group().and_then(|group| self.scope.node.groups_in_use.0.get(usize::from(group)));

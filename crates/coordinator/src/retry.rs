@@ -1,12 +1,19 @@
 //! What is tried again when a node fails. This file reads the clocks and the failure detector for `failover`, and makes
 //! the calls that it asks for.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use catalog::{Catalog, MemberState, Pin, Snapshot};
-use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use health::{Ailment, Condition, Monitor, Resource, Verdict};
-use model::{Assignment, Error, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
+use model::{Assignment, Error, Incarnation, NodeId, QueryId, Result, SqlState, TableId, logical::Query, plan::Stage};
 use planner::Goal;
 use timeouts::{
     Deadline, LAST_TRY, NOTICE_LASTS, PROBE_EVERY, RETRY_PAUSE, STALL_LIMIT, SUSPECTS_READ_EVERY, VERDICTS_STALE_AFTER,
@@ -65,7 +72,21 @@ pub struct Retries<'a> {
     crashes: Crashes,
     /// The latest that `crashes` has heard of.
     last_death: Instant,
+    /// The failure domains of the deaths since a node last came back.
+    fallen: BTreeSet<NodeId>,
+    /// Of those domains, how many `crashes` has not heard of.
+    unproved_deaths: u32,
+    /// The deaths that it last heard of were of several domains.
+    have_several_died: bool,
+    /// The processes that answered at the end of the last control.
+    processes: Processes,
+    could_regain_nodes: Arc<AtomicBool>,
 }
+
+type Processes = BTreeMap<NodeId, Option<Incarnation>>;
+
+/// Failures that follow each other within this time may be of nodes that died together. Silence takes longer to notice.
+const DIED_TOGETHER_WITHIN: Duration = Duration::from_secs(1);
 
 /// What speaks against the nodes before a statement has tried any.
 struct Verdicts {
@@ -111,12 +132,18 @@ impl<'a> Retries<'a> {
             last_used: BTreeMap::new(),
             crashes: Crashes::default(),
             last_death: now,
+            fallen: BTreeSet::new(),
+            unproved_deaths: 0,
+            have_several_died: false,
+            processes: Processes::new(),
+            could_regain_nodes: run.keeper.could_regain_nodes.clone(),
         }
     }
 
     /// Gives the nodes that the next attempt does without.
     pub fn begin(&mut self) -> Vec<NodeId> {
         self.look_for_milestone();
+        self.could_regain_nodes.store(false, Relaxed);
         let mut news = self.news();
         for node in std::mem::take(&mut self.early_verdicts) {
             news.ranks.entry(node).or_insert(Rank::Unwell(Condition::Slow));
@@ -167,7 +194,7 @@ impl<'a> Retries<'a> {
         if let Some(at) = latest.filter(|_| latest != self.last_milestone) {
             self.last_milestone = latest;
             self.failover.pass_milestone();
-            self.crashes = Crashes::default();
+            (self.crashes, self.processes, self.unproved_deaths) = Default::default();
             self.statement.restart_at(at);
             self.attempt.restart_at(at.max(self.attempt.started));
         }
@@ -193,6 +220,7 @@ impl<'a> Retries<'a> {
     async fn watch(&mut self, work: &Work) -> Setback {
         let (began, time_left, mut probes) = (Instant::now(), Deadline::current().left(), FuturesUnordered::new());
         sleep(SUSPECTS_READ_EVERY).await;
+        let (mut verdicts, mut serving) = (FuturesUnordered::new(), Vec::new());
         loop {
             self.look_for_milestone();
             let (news, age) = (self.news(), began.elapsed());
@@ -206,13 +234,27 @@ impl<'a> Retries<'a> {
             if let Some(setback) = self.failover.tick(&news, running) {
                 return setback;
             }
+            if running.can_start_again && self.is_control_due() {
+                return Setback::NodesAreBack;
+            }
+            // Only an attempt that keeps its work has a use for that.
+            let regained = self.last_milestone.map(|_| self.failover.nodes_to_regain(&news)).unwrap_or_default();
+            self.could_regain_nodes.store(!regained.is_empty() && regained == serving, Relaxed);
             if probes.is_empty() && self.last_probes.elapsed() >= PROBE_EVERY {
-                probes.extend(self.failover.absent().into_iter().map(|node| self.probe(node)));
+                if !regained.is_empty() && regained != serving && verdicts.is_empty() {
+                    verdicts.push(if_all_serve(self.catalog.clone(), regained).boxed());
+                }
+                let nodes = self.failover.absent().into_iter().chain(self.failover.neighbours());
+                probes.extend(nodes.map(|node| self.probe(node)));
                 self.last_probes = Instant::now();
             }
             let changed = self.catalog.health().until(|monitor| (self.news_from(monitor) != news).then_some(()));
             let probed = tokio::select! {
                 Some(probed) = probes.next() => probed,
+                Some(nodes) = verdicts.next() => {
+                    serving = nodes;
+                    continue;
+                }
                 _ = timeout(SUSPECTS_READ_EVERY, changed) => continue,
             };
             self.failover.probed(probed.0, probed.1);
@@ -246,7 +288,8 @@ impl<'a> Retries<'a> {
     pub async fn failed(&mut self, error: Error, culprit: NodeId, neighbours: Vec<NodeId>) -> Result<()> {
         self.look_for_milestone();
         let (deadline, accused) = (Deadline::current(), [&neighbours[..], &[culprit]].concat());
-        let (finding, is_unreachable) = (self.look_for_crashes(&error), error.is_unreachable());
+        let (finding, is_unreachable) =
+            (Box::pin(self.look_for_crashes(&error, &accused)).await, error.is_unreachable());
         if let Finding::Guilty(deaths) = finding {
             return Err(ends_nodes(deaths, &error));
         }
@@ -259,7 +302,7 @@ impl<'a> Retries<'a> {
             time_left: deadline.left(),
         };
         self.last_used.insert(culprit, Instant::now());
-        let retry = match self.failover.after(failure, &self.news()) {
+        let mut retry = match self.failover.after(failure, &self.news()) {
             Ok(retry) => retry,
             Err(error) => return self.recall_replicas().await.then(|| deadline.set_left(LAST_TRY)).ok_or(error),
         };
@@ -267,7 +310,7 @@ impl<'a> Retries<'a> {
             self.catalog.suspect(accused);
         }
         if let Finding::Control(time) = finding {
-            Box::pin(self.hold_back(time)).await;
+            retry.time_left = Box::pin(self.hold_back(time, retry.time_left)).await;
         } else if !retry.pause.is_zero() {
             self.tracker.waiting(Wait::Replicas, sleep(retry.pause)).await;
         }
@@ -305,25 +348,83 @@ impl<'a> Retries<'a> {
         Ok(())
     }
 
-    /// Nodes that die together may each fail an attempt. So a death counts only if a node has come back since the last.
-    fn look_for_crashes(&mut self, error: &Error) -> Finding {
+    /// `domain` is the culprit's. Its nodes die together and may each fail an attempt, so they count once until one is back.
+    async fn look_for_crashes(&mut self, error: &Error, domain: &[NodeId]) -> Finding {
         self.crashes.note_run(self.attempt.outside_queue());
-        let is_back = |&node: &NodeId| self.catalog.has_restarted(node, self.last_death.elapsed());
-        if !self.failover.may_be_a_death(error) || !(self.crashes.is_clean() || self.last_used.keys().any(is_back)) {
+        // In an outage, attempts use a node that has failed without waiting for a probe, and may end its next process too.
+        let is_new_process =
+            |node| self.last_used.get(node).is_some_and(|at| self.catalog.has_restarted(*node, at.elapsed()));
+        let has_died = |node| self.failover.may_be_a_death(error) || error.is_unreachable() && is_new_process(node);
+        let Some(&culprit) = error.culprit.as_ref().filter(|&node| has_died(node)) else { return Finding::GoOn };
+        if self.crashes.is_clean() || !self.processes.is_empty() || self.is_a_node_back() {
+            self.fallen.clear();
+        } else {
+            // A statement that has hardly run has only found out who was dead already.
+            let has_died_too = self.crashes.has_run()
+                && self.last_death.elapsed() < DIED_TOGETHER_WITHIN
+                && !self.catalog.silent().contains(&culprit)
+                && !self.failover.absent().contains(&culprit);
+            if has_died_too && !self.fallen.contains(&culprit) {
+                self.fallen.extend(domain);
+                self.unproved_deaths += 1;
+            }
             return Finding::GoOn;
         }
+        self.fallen.extend(domain);
+        let (mut domains, mut processes) = (1, std::mem::take(&mut self.processes));
+        // A node that is started again at once soon answers under its old name, and another may die a little later.
+        for pause in [SUSPECTS_READ_EVERY, RETRY_PAUSE] {
+            if processes.is_empty() || domains > 1 {
+                break;
+            }
+            sleep(pause).await;
+            for node in deaths_among(&self.catalog, &mut processes).await {
+                domains += u32::from(self.fallen.insert(node));
+                self.fallen.extend(neighbours_of(&self.catalog.latest(), node));
+            }
+        }
+        self.have_several_died = domains > 1;
         self.last_death = Instant::now();
-        self.crashes.after_death()
+        self.crashes.after_deaths(domains + std::mem::take(&mut self.unproved_deaths))
     }
 
-    /// Runs nothing for about this time, or until a node dies all the same.
-    async fn hold_back(&mut self, time: Duration) {
+    fn is_a_node_back(&self) -> bool {
+        self.last_used.keys().any(|&node| self.catalog.has_restarted(node, self.last_death.elapsed()))
+    }
+
+    /// Several nodes that cannot be reached may as well be behind bad links. A restart shows that they have died.
+    fn is_control_due(&self) -> bool {
+        self.unproved_deaths > 0 && self.crashes.would_hold_after(self.unproved_deaths) && self.is_a_node_back()
+    }
+
+    /// Before each attempt.
+    pub async fn hold_back_if_due(&mut self) {
+        if self.is_control_due()
+            && let Finding::Control(time) = self.crashes.after_deaths(std::mem::take(&mut self.unproved_deaths))
+        {
+            self.have_several_died = true;
+            let deadline = Deadline::current();
+            deadline.set_left(Box::pin(self.hold_back(time, deadline.left())).await);
+            self.attempt.restart();
+        }
+    }
+
+    /// Runs nothing for about this time, or until a node dies all the same. Gives what the statement then has of `time_left`.
+    async fn hold_back(&mut self, time: Duration, time_left: Duration) -> Duration {
         // Bystanders lose their attempts together with the guilty statement, and must not always go on together with it.
-        let time = time.mul_f64(rand::random_range(1.0..1.5));
+        let mut time = time.mul_f64(rand::random_range(1.0..1.5));
+        // The error for a shard that stays without a replica must not come later for this.
+        if self.failover.hopes_for_a_return() {
+            time = time.min(time_left);
+        }
         tracing::warn!(query = %self.query, ?time, "nodes keep dying under a statement, so it is held back");
-        let died = self.tracker.waiting(Wait::Replicas, dies_within(&self.catalog, time)).await;
-        self.crashes.after_control(time, died);
+        let began = Instant::now();
+        let survivors =
+            self.tracker.waiting(Wait::Replicas, outlive(&self.catalog, time, self.have_several_died)).await;
+        self.crashes.after_control(time, survivors.is_none());
+        self.processes = survivors.unwrap_or_default();
         self.take_back_absent_nodes().await;
+        if self.failover.hopes_for_a_return() { time_left.saturating_sub(began.elapsed()) } else { time_left }
     }
 
     /// A statement never gives up on a node that has come back. Says whether that has ended the outage.
@@ -387,26 +488,41 @@ impl Stopwatch {
     }
 }
 
-/// Whether a node that answers at some point of this time later fails to, or answers as another process.
-async fn dies_within(catalog: &Catalog, time: Duration) -> bool {
+/// A node answers probes while it is still starting, which only the leader knows.
+async fn if_all_serve(catalog: Catalog, nodes: Vec<NodeId>) -> Vec<NodeId> {
+    match Deadline::default().within(catalog.pin()).await {
+        Ok(pin) if !nodes.iter().any(|node| pin.slow().contains(node) || pin.down().contains(node)) => nodes,
+        _ => Vec::new(),
+    }
+}
+
+/// The processes that answer after this time. None as soon as one that has answered has died.
+///
+/// A node that is starting answers before it names its new process. So while nodes `are_starting`, each may change once.
+async fn outlive(catalog: &Catalog, time: Duration, are_starting: bool) -> Option<Processes> {
     // What was left of the last attempt may still end a node.
     sleep(RETRY_PAUSE).await;
-    let (end, mut processes) = (Instant::now() + time, BTreeMap::new());
+    let (end, mut processes, mut named) = (Instant::now() + time, Processes::new(), BTreeSet::new());
     loop {
-        let (latest, left) = (catalog.latest(), end.saturating_duration_since(Instant::now()));
-        let nodes = latest.members().iter().map(|it| it.id).filter(|&node| node != catalog.me());
-        let mut answers =
-            FuturesUnordered::from_iter(nodes.map(|node| catalog.process_of(node).map(move |it| (node, it))));
-        while let Some((node, process)) = answers.next().await {
-            if processes.insert(node, process).flatten().is_some_and(|earlier| Some(earlier) != process) {
-                return true;
-            }
-        }
-        if left.is_zero() {
-            return false;
+        let left = end.saturating_duration_since(Instant::now());
+        let deaths = deaths_among(catalog, &mut processes).await;
+        if !deaths.into_iter().all(|node| are_starting && processes[&node].is_some() && named.insert(node)) {
+            return None;
+        } else if left.is_zero() {
+            return Some(processes);
         }
         sleep(left.min(PROBE_EVERY)).await;
     }
+}
+
+/// Calls all nodes, and gives those that answered last time and now fail to, or answer as another process.
+async fn deaths_among(catalog: &Catalog, processes: &mut Processes) -> Vec<NodeId> {
+    let latest = catalog.latest();
+    let nodes = latest.members().iter().map(|it| it.id).filter(|&node| node != catalog.me());
+    let answers = join_all(nodes.map(|node| catalog.process_of(node).map(move |it| (node, it)))).await;
+    let has_died =
+        |&(node, now): &(NodeId, _)| processes.insert(node, now).flatten().is_some_and(|then| Some(then) != now);
+    answers.into_iter().filter(has_died).map(|(node, _)| node).collect()
 }
 
 fn ends_nodes(deaths: u32, last: &Error) -> Error {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use shards::Written;
 use tokio::sync::Notify;
 
-use crate::{Run, stages::MAX_STRAGGLERS, tables_read};
+use crate::{Run, tables_read};
 
 /// Decoded definitions take about this many times their stored size, and a node keeps so much of them.
 const DECODED_TIMES: usize = 16;
@@ -151,7 +151,6 @@ pub(crate) struct Offered {
     pub tables: Vec<Available>,
     /// Those that its latest plan reads. None while there is no plan.
     pub used: Option<Vec<TableId>>,
-    pub are_given_up: bool,
     /// The nodes that an attempt could not reach.
     unreachable: Vec<NodeId>,
     /// Those of a plan that met a lost file. It was one of theirs only if the query succeeds without them.
@@ -165,7 +164,7 @@ impl Run {
     /// Its plans count as heavy however few rows they have. They are then slow wherever others work, which is no node's fault.
     pub fn stay_in_background(&mut self) {
         self.ticket.give_way();
-        self.stragglers_avoided = MAX_STRAGGLERS;
+        self.approach.stragglers_left = 0;
     }
 
     /// A plan that writes wakes all nodes. So few rows are computed as an answer is, and this node then loads them.
@@ -230,9 +229,9 @@ impl Run {
         }
     }
 
-    /// Says whether the query is to be tried again on its base tables alone. A derived table may have lost a file, its
+    /// Whether the query is to be tried again on its base tables alone. A derived table may have lost a file, its
     /// difference may have been collected, and rows that the query would not have looked at may raise an error.
-    pub(crate) fn gives_up_derived(&mut self, error: &Error) -> bool {
+    pub(crate) fn doubts_derived(&mut self, error: &Error) -> bool {
         let is_failed_node = error.state == SqlState::NODE_UNAVAILABLE && !error.is_bad_replica;
         self.derived.unreachable.extend(error.culprit.filter(|_| is_failed_node));
         // The base tables may not need the shard that the derived one is in.
@@ -241,18 +240,20 @@ impl Run {
             Assignment::new(self.view.snapshot.shard_map(), &out).is_ok()
         };
         let is_innocent = is_failed_node && has_other_replicas() || error.state == SqlState::QUERY_CANCELED;
-        if is_innocent || self.derived.tables.is_empty() || self.derived.used.as_ref().is_some_and(Vec::is_empty) {
-            return false;
-        }
+        !is_innocent
+            && !self.derived.tables.is_empty()
+            && self.derived.used.as_ref().is_none_or(|used| !used.is_empty())
+    }
+
+    pub(crate) fn give_up_derived(&mut self, error: &Error) {
         tracing::warn!(query = %self.id, %error, "a query does without derived tables");
         let suspects = self.derived.used.take().filter(|_| error.state == SqlState::DATA_CORRUPTED).unwrap_or_default();
-        self.derived = Offered { are_given_up: true, suspects, ..Offered::default() };
-        true
+        self.derived = Offered { suspects, ..Offered::default() };
     }
 
     fn is_worth_telling(&self, seconds: f64) -> bool {
         // A plan that was forced says little about what the query costs.
-        let is_natural = self.scope.settings == Settings::default() && !self.explain && self.part.is_none();
+        let is_natural = self.settings() == Settings::default() && !self.explain && self.part.is_none();
         is_natural
             && seconds > LEAST_COST_SECONDS
             && self.scope.node.reuse.notes.lock().demands.len() < NOTED_STATEMENTS

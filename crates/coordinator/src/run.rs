@@ -36,16 +36,10 @@ pub struct Run {
     pub(crate) ticket: AdmissionTicket,
     pub id: QueryId,
     pub(crate) account: Account,
-    /// This node has failed an attempt, because it could not get a file that it lacks.
-    pub(crate) lacks_files: bool,
-    pub(crate) has_tried_a_group: bool,
-    /// The latest attempt has overflowed, perhaps on a row that is no part of the answer.
-    pub(crate) doubts_overflow: bool,
+    pub(crate) approach: crate::approach::Approach,
     pub(crate) derived: crate::reuse::Offered,
     /// Of the snapshot in `view`, if the query has moved to a later one than its transaction's.
     pub(crate) later_pin: Option<catalog::Pin>,
-    /// How many attempts it has dropped to go around a slow node.
-    pub(crate) stragglers_avoided: usize,
     pub(crate) narrow: crate::narrow::Narrow,
     pub(crate) long_write: Option<crate::long_commits::LongWrite>,
     pub(crate) keeper: crate::kept::Keeper,
@@ -76,12 +70,9 @@ impl Run {
             ticket,
             id,
             account,
-            lacks_files: false,
-            has_tried_a_group: false,
-            doubts_overflow: false,
+            approach: Default::default(),
             derived: Default::default(),
             later_pin: None,
-            stragglers_avoided: 0,
             narrow: Default::default(),
             long_write: None,
             keeper: Default::default(),
@@ -198,8 +189,13 @@ impl Run {
                 Ok(run.explained(&planner))
             })
         };
-        self.explanation =
-            explain(self).or_else(|error| if self.gives_up_derived(&error) { explain(self) } else { Err(error) })?;
+        self.explanation = match explain(self) {
+            Err(error) if self.doubts_derived(&error) => {
+                self.give_up_derived(&error);
+                explain(self)?
+            }
+            explained => explained?,
+        };
         Ok(())
     }
 

@@ -18,10 +18,7 @@ use planner::{Context, Goal, Planner};
 use timeouts::Deadline;
 use tokio::time::Instant;
 
-use crate::{Run, Scope, part, replay::Replay, tables_read};
-
-/// A statement starts again for so many slow nodes at most. If there are more, it is not their fault.
-pub(crate) const MAX_STRAGGLERS: usize = 2;
+use crate::{Run, Scope, approach::Flaw, part, replay::Replay, retry::Setback, tables_read};
 
 /// An attempt that is ready to run.
 pub struct Planned {
@@ -48,6 +45,10 @@ impl Planned {
         let fetch = |plan: &Plan| if let Operator::Fetch(fetch) = &plan.operator { Some(fetch.is_light) } else { None };
         self.first_stage.iter().flat_map(Stage::operators).filter_map(fetch).min().unwrap_or(false)
     }
+}
+
+pub(crate) fn setback_of(error: Error, planner: &Planner) -> Setback {
+    if planner.may_be_early_overflow(&error) { Setback::Flawed(error, Flaw::EarlyOverflow) } else { error.into() }
 }
 
 /// The planner as the judge of the stage that it has given out.
@@ -104,9 +105,8 @@ impl Run {
         planned: Planned,
         input: Option<&Replay>,
         avoided: &[NodeId],
-    ) -> Result<Finished> {
-        let Planned { mut planner, first_stage: mut next, owners, group, tables, target, .. } = planned;
-        self.has_tried_a_group |= group.is_some();
+    ) -> Result<Finished, Setback> {
+        let Planned { mut planner, first_stage: mut next, owners, group: _in_use, tables, target, .. } = planned;
         let kept = self.kept_work();
         let in_charge = kept.as_ref().map_or(&planner, |kept| &kept.planner);
         self.derived.saved_share = in_charge.saved_share();
@@ -115,7 +115,7 @@ impl Run {
         let class = if self.ticket.holds(Class::Short) && input.is_none() { Class::Short } else { Class::Heavy };
         let mut attempt = self.start_attempt(class, avoided, Some(owners), target.as_deref(), &tables)?;
         self.tables = tables;
-        attempt.leaves_stragglers = input.is_none() && self.stragglers_avoided < MAX_STRAGGLERS;
+        attempt.leaves_stragglers = input.is_none() && self.approach.stragglers_left > 0;
         attempt.set_input(input.map(Replay::read));
         if let Some(kept) = kept {
             drop((planner, next));
@@ -135,8 +135,7 @@ impl Run {
             }
             self.scope.tracker.stage_starts(memory::interruptible(|| planner.outline())?);
             let ended = attempt.run_judged(&stage, &mut Watching(&mut planner, &self.scope)).await;
-            self.doubts_overflow = ended.as_ref().is_err_and(|error| planner.may_be_early_overflow(error));
-            let mut finished = match ended? {
+            let mut finished = match ended.map_err(|error| setback_of(error, &planner))? {
                 Ended::Finished(finished) => *finished,
                 Ended::Stopped((), profile) => {
                     self.stage_ends(&[], &profile, true);
@@ -152,7 +151,7 @@ impl Run {
             (last, next) = (Some(finished), self.scope.watched(|| planner.next_stage())?);
         }
         self.query_ends(&planner, late, started.elapsed());
-        last.ok_or_else(|| Error::internal("a plan has no stage"))
+        Ok(last.ok_or_else(|| Error::internal("a plan has no stage"))?)
     }
 
     pub(crate) fn query_ends(&mut self, planner: &Planner, late: BTreeSet<NodeId>, took: Duration) {
@@ -221,7 +220,7 @@ impl Run {
         let stats = |table| (table, node.shards.table_stats(&self.view.snapshot, table));
         let me = node.catalog.me();
         let writes_replicated = matches!(&goal, Goal::Write(table) if table.distribution == Distribution::Replicated);
-        let spares_disk = self.lacks_files || writes_replicated && !assignment.owners().contains(&me);
+        let spares_disk = self.approach.lacks_files || writes_replicated && !assignment.owners().contains(&me);
         let context = Context {
             replicated_from: assignment.owners().iter().copied().find(|&owner| owner != me && spares_disk),
             may_inline: self.inline_bytes() > 0,
@@ -235,7 +234,7 @@ impl Run {
                 .map(stats)
                 .collect::<HashMap<_, _>>(),
             derived: self.derived.tables.clone(),
-            settings: self.scope.settings,
+            settings: self.settings(),
             memory_bytes: self.account.share_bytes() as u64,
             seed: self.id.0,
         };

@@ -105,6 +105,10 @@ pub(crate) async fn perform(run: &mut Run, transaction: &mut Transaction, statem
         Statement::Write(write) if write.rounds.is_some() => {
             Box::pin(crate::batch::execute(run, transaction, *write)).await
         }
+        // The rows of its steps may be many, and then wait in spill space as those of a chain's parts do.
+        Statement::Write(write) if write.steps.iter().any(|step| run::reads_any_source(&step.query)) => {
+            Box::pin(writes::execute_chain(run, transaction, vec![(Statement::Write(write), None)])).await
+        }
         Statement::Write(write) => writes::execute(run, transaction, *write).await,
         Statement::Chain(parts) => Box::pin(writes::execute_chain(run, transaction, parts)).await,
         Statement::Load(insert) => Ok(match Box::pin(perform(run, transaction, *insert)).await? {

@@ -54,7 +54,13 @@ pub async fn execute_on(
     let computed = statement.steps.last().map_or(&[][..], |step| &step.query.output);
     let output = Vec::from_iter(statement.returning.iter().map(|&(_, at)| computed[at]));
     match change_rows(run, transaction, statement, given).await? {
-        (_, Some(returned)) => described(run, || returned.read(run), &output, columns).await,
+        (_, Some(returned)) => {
+            // If their spill space was taken back during the write, the statement can still start again.
+            if let StepRows::Spooled(_) = returned.0 {
+                returned.read(run).next().await.transpose()?;
+            }
+            described(run, || returned.read(run), &output, columns).await
+        }
         (rows, None) => Ok(Outcome::Done { tag, rows: Some(rows) }),
     }
 }
@@ -83,8 +89,8 @@ async fn change_rows(
     Ok((rows, last_step.filter(|_| !places.is_empty()).map(|answer| Returned(answer, places))))
 }
 
-/// For `Statement::Chain`. The rows that its parts return wait in spill space. If that is taken back for another user, no
-/// attempt of the part that reads them can succeed, so all parts start again.
+/// For `Statement::Chain`. The rows that its parts return, like those of a write's steps, wait in spill space. If that is
+/// taken back for another user, no attempt of the query that reads them can succeed, so all parts start again.
 pub async fn execute_chain(
     run: &mut Run,
     transaction: &mut Transaction,
@@ -93,8 +99,9 @@ pub async fn execute_chain(
     let (view, mark) = (run.view.clone(), transaction.mark());
     loop {
         match execute_parts(run, transaction, parts.clone()).await {
-            Err(error) if error.state == SqlState::DISK_FULL && run.ticket.ask_to_run_alone(&error, 0) => {
+            Err(error) if error.state == SqlState::DISK_FULL && run.ticket.could_run_alone(&error, 0) => {
                 tracing::warn!(query = %run.id, %error, "a statement waits for more room, and starts again");
+                run.ticket.run_alone();
                 transaction.go_back(mark.clone());
                 run.view = view.clone();
                 run.wait_for_ticket(f64::INFINITY, false).await?;

@@ -98,19 +98,19 @@ impl AdmissionTicket {
         self.granted.as_ref()?.group()
     }
 
-    /// If the statement has failed only for want of room beside others, it gives its ticket back, and the next is one to run alone.
-    pub fn ask_to_run_alone(&mut self, error: &Error, plan_bytes: usize) -> bool {
+    /// Whether the statement has failed only for want of room beside others, and may still wait for them.
+    pub fn could_run_alone(&self, error: &Error, plan_bytes: usize) -> bool {
         let may_wait =
             error.state == SqlState::DISK_FULL || self.holds(Class::Heavy) || plan_bytes <= WAITING_PLAN_BYTES;
-        let may_help =
-            may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY;
-        if may_help {
-            self.room = if self.room.is_alone() { Room::Exclusive } else { Room::Alone };
-            // A COPY then ends its round, and so does not wait for its client while it runs alone.
-            self.granted.iter().for_each(Ticket::want_back);
-            self.give_way();
-        }
-        may_help
+        may_wait && memory::is_from_crowding(error) && self.tries_alone < TRIES_ALONE * LATE_TRIES_PER_TRY
+    }
+
+    /// Gives the ticket back. The next is one to run alone.
+    pub fn run_alone(&mut self) {
+        self.room = if self.room.is_alone() { Room::Exclusive } else { Room::Alone };
+        // A COPY then ends its round, and so does not wait for its client while it runs alone.
+        self.granted.iter().for_each(Ticket::want_back);
+        self.give_way();
     }
 
     fn claim(&self, class: Class, can_pause: bool, group: Option<u8>) -> Claim {

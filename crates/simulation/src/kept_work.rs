@@ -175,6 +175,36 @@ fn two_nodes_of_different_domains_die_together_at_every_step() {
     });
 }
 
+#[test]
+fn a_long_statement_takes_back_a_node_that_returns_and_the_neighbours_of_one_that_does_not() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let join = |at| format!(" LEFT JOIN items i{at} ON i{at}.id = (i{}.id * 7 + 1) % 3000", at - 1);
+        let joins = String::from_iter((1..=24).map(join));
+        let statement =
+            format!("SET shardline.join_strategy = shuffle; SELECT sum(i0.id * i24.qty) FROM items i0{joins}");
+        let scene = Scene { before: "SELECT", statement, after: "SELECT" };
+        let mut cluster = Cluster::found_with(seed, root, 6, 0, 3);
+        cluster.network().longest_delay = Duration::from_millis(80);
+        let calm = calm(&mut cluster, &scene);
+        let ran = run(&mut cluster, &scene, |cluster, has_ended| {
+            cluster.run_for(calm.took / 8);
+            cluster.kill(3);
+            let awaited = if seed % 2 == 0 { 3 } else { 6 };
+            if awaited == 3 {
+                cluster.start(3);
+                cluster.await_all_up();
+            }
+            cluster.run_for(calm.took / 8);
+            while !crate::crashes::is_busy(cluster, awaited) {
+                assert!(!has_ended(), "it has done without machine {awaited} to its end, after {:?}", calm.took);
+                cluster.run_for(Duration::from_millis(100));
+            }
+        });
+        assert_eq!(ran.rows, calm.rows);
+        assert!((3..=4).contains(&ran.attempts), "{} attempts", ran.attempts);
+    });
+}
+
 /// Each node comes back without its frames, so the statement ends only if their copies are made anew in between.
 #[test]
 fn a_statement_ends_although_nodes_restart_in_turn_far_more_often_than_it_takes() {
@@ -198,23 +228,35 @@ fn a_statement_ends_although_nodes_restart_in_turn_far_more_often_than_it_takes(
     });
 }
 
+/// Whether keeping adds at most about a third to the bytes that the query moves.
+fn adds_few_bytes(cluster: &mut Cluster, query: &str) -> bool {
+    let table = "CREATE TABLE t AS SELECT n, n * 7919 % 100003 AS v FROM generate_series(1::bigint, 100000) n; ANALYZE";
+    cluster.execute(1, table).unwrap();
+    let [without, with] = ["off", "on"].map(|keeping| {
+        let settings = format!("SET shardline.keep_work = {keeping}; SET shardline.size_scale = 1000");
+        cluster.execute(1, &format!("{settings}; SET shardline.reuse = off; {query}")).unwrap();
+        let moved =
+            format!("SELECT bytes_moved FROM shardline.queries WHERE query = '{query}' ORDER BY started_at DESC");
+        let Value::Int(bytes) = cluster.execute(1, &moved).unwrap()[0][0] else { panic!() };
+        bytes
+    });
+    with <= without * 3 / 2 + 100_000
+}
+
 #[test]
 fn keeping_adds_few_bytes_to_a_query_that_moves_no_rows() {
     Runner::new(0..1).expect_no_failure(|seed, root| {
-        let mut cluster = Cluster::found(seed, root, 4);
-        let table =
-            "CREATE TABLE t AS SELECT n, n * 7919 % 100003 AS v FROM generate_series(1::bigint, 100000) n; ANALYZE";
-        cluster.execute(1, table).unwrap();
         let query = "SELECT max(v / s::float8 * n) FROM (SELECT v, n, sum(v) OVER () AS s FROM t) x";
-        let [without, with] = ["off", "on"].map(|keeping| {
-            let settings = format!("SET shardline.keep_work = {keeping}; SET shardline.size_scale = 1000");
-            cluster.execute(1, &format!("{settings}; SET shardline.reuse = off; {query}")).unwrap();
-            let moved =
-                format!("SELECT bytes_moved FROM shardline.queries WHERE query = '{query}' ORDER BY started_at DESC");
-            let Value::Int(bytes) = cluster.execute(1, &moved).unwrap()[0][0] else { panic!() };
-            bytes
-        });
-        crate::known_bug::shows("kept work adds at most a third to the bytes moved", with <= without * 3 / 2 + 100_000);
+        assert!(adds_few_bytes(&mut Cluster::found(seed, root, 4), query));
+    });
+}
+
+#[test]
+fn keeping_adds_few_bytes_to_a_sort_by_ranges() {
+    Runner::new(0..1).expect_no_failure(|seed, root| {
+        let query = "SELECT sum(r % 1013 * n) FROM (SELECT n, row_number() OVER (ORDER BY v) AS r FROM t) x";
+        let holds = adds_few_bytes(&mut Cluster::found(seed, root, 4), query);
+        crate::known_bug::shows("kept work adds at most a third to the bytes of a sort", holds);
     });
 }
 

@@ -18,6 +18,9 @@ const CONTROL_PER_RUN: u32 = 3;
 /// A control aims at this many, which leaves time for the attempt that follows it.
 const AIMED_CONTROL_PER_RUN: u32 = 5;
 
+/// Attempts that only meet dead nodes take less than this together.
+const LEAST_RUN: Duration = Duration::from_millis(100);
+
 const SHORTEST_CONTROL: Duration = Duration::from_secs(3);
 
 /// The first control is the one that an innocent statement is likely to pay for. Each further one may be longer.
@@ -55,12 +58,25 @@ impl Crashes {
         self.deaths == 0
     }
 
-    pub fn after_death(&mut self) -> Finding {
-        self.deaths += 1;
+    /// Whether its attempts have lasted long enough to have done harm.
+    pub fn has_run(&self) -> bool {
+        self.ran >= LEAST_RUN
+    }
+
+    pub fn would_hold_after(&self, domains: u32) -> bool {
+        self.deaths + domains >= HELD_AFTER_DEATHS
+    }
+
+    /// Nodes of so many failure domains have died at once.
+    pub fn after_deaths(&mut self, domains: u32) -> Finding {
+        self.deaths += domains;
         if self.deaths < HELD_AFTER_DEATHS {
             return Finding::GoOn;
         }
-        if self.controls >= LEAST_CONTROLS + self.acquittals && self.held >= self.ran * CONTROL_PER_RUN {
+        // One at a time, each death from the third on is followed by a control. Several domains seldom die at once by
+        // chance, so each further one stands for a control, but for the first.
+        let has_died_enough = self.deaths >= HELD_AFTER_DEATHS + LEAST_CONTROLS + self.acquittals;
+        if has_died_enough && self.controls > self.acquittals && self.held >= self.ran * CONTROL_PER_RUN {
             return Finding::Guilty(self.deaths);
         }
         let longest = LONGEST_FIRST_CONTROL.saturating_mul(CONTROL_GROWTH.saturating_pow(self.controls));
@@ -86,7 +102,7 @@ mod tests {
         let mut crashes = Crashes::default();
         for _ in 0..most {
             crashes.note_run(next_death(true));
-            match crashes.after_death() {
+            match crashes.after_deaths(1) {
                 Finding::GoOn => {}
                 Finding::Control(time) => crashes.after_control(time, next_death(false) <= time),
                 Finding::Guilty(deaths) => return Some(deaths),
@@ -99,6 +115,18 @@ mod tests {
     fn a_statement_under_which_alone_nodes_die_is_ended_after_a_few_deaths() {
         let deaths = |millis| verdict(100, |runs| if runs { Duration::from_millis(millis) } else { Duration::MAX });
         assert_eq!([1, 1000, 15_000, 600_000].map(deaths), [Some(5), Some(5), Some(7), Some(10)]);
+    }
+
+    #[test]
+    fn one_control_is_enough_if_several_domains_die_at_once_after_it() {
+        let after_control = |domains| {
+            let mut crashes = Crashes::default();
+            crashes.note_run(Duration::from_millis(500));
+            let Finding::Control(time) = crashes.after_deaths(3) else { panic!() };
+            crashes.after_control(time, false);
+            crashes.after_deaths(domains)
+        };
+        assert_eq!([1, 2].map(after_control), [Finding::Control(SHORTEST_CONTROL), Finding::Guilty(5)]);
     }
 
     #[test]

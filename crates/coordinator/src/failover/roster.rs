@@ -143,9 +143,22 @@ impl<'a> Roster<'a> {
             }
         }
         self.ranks = self.ranks_with(news);
-        let mut avoided = self.ranks.clone();
+        self.avoided = self.avoided_by(self.ranks.clone());
+    }
+
+    pub fn nodes_to_regain(&self, news: &News) -> Vec<NodeId> {
+        if self.avoided.is_empty() {
+            return Vec::new();
+        }
+        let next = self.avoided_by(self.ranks_with(news));
+        let loses_none = next.iter().all(|node| self.avoided.contains(node));
+        self.avoided.iter().copied().filter(|node| loses_none && !next.contains(node)).collect()
+    }
+
+    fn avoided_by(&self, mut avoided: Ranks) -> Vec<NodeId> {
+        let has_any = !avoided.is_empty();
         let turn = |node| self.absences.iter().position(|it| it.node == node);
-        for shard in self.map.shards.iter().take_while(|_| !self.ranks.is_empty()) {
+        for shard in self.map.shards.iter().take_while(|_| has_any) {
             let replicas = shard.replicas.iter().map(|it| it.node);
             if replicas.clone().all(|node| avoided.contains_key(&node))
                 && let Some(best) = replicas.min_by_key(|&node| (avoided[&node], turn(node), node))
@@ -153,7 +166,7 @@ impl<'a> Roster<'a> {
                 avoided.remove(&best);
             }
         }
-        self.avoided = avoided.into_keys().collect();
+        avoided.into_keys().collect()
     }
 
     fn ranks_with(&self, news: &News) -> Ranks {
@@ -214,8 +227,17 @@ impl<'a> Roster<'a> {
         self.absences.iter().filter(may_return).map(|it| it.node).collect()
     }
 
+    pub fn neighbours(&self) -> Vec<NodeId> {
+        self.ranks.iter().filter(|(_, rank)| **rank == Rank::Neighbour).map(|(&node, _)| node).collect()
+    }
+
     /// Says whether the node is taken back. The running attempt goes on without it.
     pub fn probed(&mut self, node: NodeId, probe: Probe) -> bool {
+        if probe.is_fit {
+            // Only a process has died, and not its machine.
+            self.absences.iter_mut().for_each(|it| it.neighbours.retain(|&other| other != node));
+            self.advice.retain(|&other, rank| other != node || *rank != Rank::Neighbour);
+        }
         let is_first = self.strikes_of(node) < DOUBTED_AFTER;
         let Some(absence) = self.absences.iter_mut().find(|it| it.node == node) else { return false };
         absence.was_seen_away |= !probe.is_fit;

@@ -9,7 +9,14 @@ mod results;
 mod stage;
 mod waves;
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use executor::{Attempt, Ended, Finished};
 use futures::future::BoxFuture;
@@ -31,7 +38,7 @@ use self::{
     results::Results,
     stage::{Steps, Watching},
 };
-use crate::Run;
+use crate::{Run, approach::Flaw, retry::Setback, stages::setback_of};
 
 /// A statement is long if each worker of a node is to handle this many rows, which takes a core about two seconds.
 const LONG_ROWS: f64 = 16e6;
@@ -46,15 +53,21 @@ const MUCH_LOST: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(30
 /// One result may be expected to take this part of a node's spill space. It has two copies, and another is read meanwhile.
 const SPILL_SPACE_DIVISOR: f64 = 8.0;
 
+/// A change of owners copies kept rows. So nodes that are back are taken only if the rest would take this long without them,
+/// and so many times as long as the last change did (journal 4253).
+const LEAST_LEFT_TO_REGAIN: Duration = Duration::from_secs(5);
+const LEFT_PER_MENDING: u32 = 4;
+
+/// A node that keeps coming and going would cost a wave and two changes each time.
+const MOST_REGAINS: u32 = 3;
+
 /// What a statement has kept, from one attempt to the next.
 #[derive(Default)]
 pub(crate) struct Keeper {
     /// The attempt that is running has the lock.
     work: Option<Arc<Mutex<LongQuery>>>,
-    /// Keeping has not worked for this query.
-    is_given_up: bool,
-    /// The latest attempt has failed only because its kept work was of no use.
-    starts_again: bool,
+    /// The next attempt would have more nodes than the running one. `Retries` keeps this up to date.
+    pub could_regain_nodes: Arc<AtomicBool>,
 }
 
 pub(crate) struct LongQuery {
@@ -68,6 +81,34 @@ pub(crate) struct LongQuery {
     /// As in `Step::rows`: of the stages before this one, and of this one and all later.
     earlier_rows: f64,
     later_rows: f64,
+    /// How often it has ended an attempt for the sake of nodes that are back.
+    regains: u32,
+}
+
+impl LongQuery {
+    fn done_rows(&self) -> f64 {
+        self.earlier_rows + self.stage.done_rows()
+    }
+
+    fn all_rows(&self) -> f64 {
+        (self.earlier_rows + self.later_rows.max(self.stage.all_rows())).max(1.0)
+    }
+
+    /// Whether enough is left to pay for another attempt, at the pace of this one's waves so far.
+    fn gains_by_more_nodes(&self, rows_before: f64, waves_took: Duration, mending_took: Duration) -> bool {
+        let (done_rows, left_rows) = (self.done_rows() - rows_before, self.all_rows() - self.done_rows());
+        let least_left = LEAST_LEFT_TO_REGAIN.max(mending_took * LEFT_PER_MENDING);
+        self.regains < MOST_REGAINS
+            && !self.stage.has_ended()
+            && !self.stage.needs_held_results()
+            && done_rows > 0.0
+            && waves_took.as_secs_f64() * left_rows / done_rows >= least_left.as_secs_f64()
+    }
+}
+
+/// An internal error only says that the kept work is of no use. Any other is the statement's.
+fn in_vain(error: Error, flaw: Flaw) -> Setback {
+    if error.state == SqlState::INTERNAL_ERROR { Setback::Flawed(error, flaw) } else { error.into() }
 }
 
 impl Run {
@@ -77,17 +118,12 @@ impl Run {
         self.scope.tracker.nothing_is_at_stake();
     }
 
-    /// Says whether the attempt that has just failed is to be repeated from nothing, with no node to blame.
-    pub(crate) fn gives_up_kept_work(&mut self) -> bool {
-        std::mem::take(&mut self.keeper.starts_again)
-    }
-
     /// What earlier attempts have kept, unless the query is now to be run in another way.
     pub(crate) fn kept_work(&mut self) -> Option<OwnedMutexGuard<LongQuery>> {
         let work = self.keeper.work.clone()?.try_lock_owned().ok().filter(|work| {
-            work.settings == self.scope.settings
-                && !self.lacks_files
-                && (work.planner.derived_used().is_empty() || !self.derived.are_given_up)
+            work.settings == self.settings()
+                && !self.approach.lacks_files
+                && (work.planner.derived_used().is_empty() || self.approach.uses_derived)
                 && !work.stage.needs_held_results()
         });
         if work.is_none() {
@@ -106,6 +142,13 @@ impl Run {
         let Some(least_rows) = self.least_rows_to_keep() else { return Ok(None) };
         let rows = self.scope.watched(|| Ok(planner.keepable_rows(stage)))?;
         let Some(rows) = rows.filter(|&rows| rows >= least_rows) else { return Ok(None) };
+        let has_lost_much = self.scope.tracker.repeated() >= MUCH_LOST[0];
+        if self.scope.settings.keeping == Keeping::Auto
+            && !has_lost_much
+            && self.scope.watched(|| Ok(planner.is_dear_to_keep(rows)))?
+        {
+            return Ok(None);
+        }
         let room_bytes = self.scope.node.governor.spill_quota_bytes() as f64 / SPILL_SPACE_DIVISOR;
         let mut cutter = Cutter::new(self.step_rows(rows), room_bytes);
         match self.scope.watched(|| cutter.cut(planner, stage)) {
@@ -121,7 +164,7 @@ impl Run {
     fn least_rows_to_keep(&self) -> Option<f64> {
         let (lost, workers) = (self.scope.tracker.repeated(), self.scope.node.workers as f64);
         match self.scope.settings.keeping {
-            _ if self.keeper.is_given_up || self.lacks_files || self.part.is_some() => None,
+            _ if !self.approach.keeps_work || self.approach.lacks_files || self.part.is_some() => None,
             Keeping::Always => Some(0.0),
             Keeping::Never => None,
             // A smaller cluster does not outlive a node.
@@ -150,13 +193,14 @@ impl Run {
         let later_rows = planner.keepable_rows(stage).unwrap_or(0.0);
         let work = LongQuery {
             planner,
-            settings: self.scope.settings,
+            settings: self.settings(),
             cutter,
             step_rows: self.step_rows(later_rows),
             results: Results::new(self.scope.node.executor.leases(self.id)),
             stage: Steps::new(stage, steps),
             earlier_rows: 0.0,
             later_rows,
+            regains: 0,
         };
         self.keeper.work.insert(Arc::new(Mutex::new(work))).clone().try_lock_owned().map_err(Error::internal)
     }
@@ -166,41 +210,46 @@ impl Run {
         &mut self,
         mut work: OwnedMutexGuard<LongQuery>,
         attempt: Attempt,
-    ) -> BoxFuture<'_, Result<Finished>> {
-        Box::pin(async move { self.run_steps(&mut work, attempt).await.inspect_err(|error| self.failed(&work, error)) })
+    ) -> BoxFuture<'_, Result<Finished, Setback>> {
+        Box::pin(async move { self.run_steps(&mut work, attempt).await.map_err(|setback| self.failed(&work, setback)) })
     }
 
-    fn failed(&mut self, work: &LongQuery, error: &Error) {
-        self.doubts_overflow = work.planner.may_be_early_overflow(error);
-        let lacks_room = matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES);
-        if lacks_room && !error.is_bad_replica && work.results.take_room() {
-            (self.keeper.starts_again, self.keeper.is_given_up) = (true, true);
-        }
-        if self.keeper.starts_again {
-            tracing::warn!(query = %self.id, %error, ?error.detail, "a statement gives up its kept work");
-            self.forget_kept_work();
-        }
+    fn failed(&mut self, work: &LongQuery, setback: Setback) -> Setback {
+        let lacks_room = |error: &Error| matches!(error.state, SqlState::DISK_FULL | SqlState::INSUFFICIENT_RESOURCES);
+        let (error, flaw) = match setback {
+            Setback::Flawed(error, flaw) => (error, flaw),
+            Setback::Failed(error) if lacks_room(&error) && !error.is_bad_replica && work.results.take_room() => {
+                (error, Flaw::CannotKeep)
+            }
+            Setback::Failed(error) => return setback_of(error, &work.planner),
+            other => return other,
+        };
+        tracing::warn!(query = %self.id, %error, ?error.detail, "a statement gives up its kept work");
+        self.forget_kept_work();
+        Setback::Flawed(error, flaw)
     }
 
-    /// Marks an error that only says that the kept work is of no use. Any other is the statement's.
-    fn in_vain(&mut self, error: Error) -> Error {
-        self.keeper.starts_again = error.state == SqlState::INTERNAL_ERROR;
-        error
-    }
-
-    async fn run_steps(&mut self, work: &mut LongQuery, mut attempt: Attempt) -> Result<Finished> {
+    async fn run_steps(&mut self, work: &mut LongQuery, mut attempt: Attempt) -> Result<Finished, Setback> {
         let (mut late, started) = (BTreeSet::new(), Instant::now());
         // Each wave would keep all of a long commit's allowance.
         attempt.inline_bytes = attempt.inline_bytes.min(self.inline_bytes().max(self.narrow.write_bytes));
         self.take_over(work, &mut attempt).await?;
+        let (mending_took, rows_before) = (started.elapsed(), work.done_rows());
         loop {
             // The planner goes on planning for the nodes of the attempt that made it, so this holds for later stages too.
             let fitted = self.scope.watched(|| work.stage.fit(&work.planner, &attempt.assignment()));
-            fitted.map_err(|error| self.in_vain(error))?;
+            fitted.map_err(|error| in_vain(error, Flaw::KeptWorkLost))?;
             self.scope.tracker.stage_starts(memory::interruptible(|| work.planner.outline())?);
             while !work.stage.has_ended() {
                 late.extend(self.run_wave(work, &mut attempt).await?);
                 work.results.retain(work.cutter.held_results().chain(work.stage.reads()), self.totals.attempts);
+                if self.keeper.could_regain_nodes.load(Relaxed)
+                    && work.gains_by_more_nodes(rows_before, started.elapsed() - mending_took, mending_took)
+                {
+                    tracing::info!(query = %self.id, "a statement goes on with the nodes that are back");
+                    work.regains += 1;
+                    return Err(Setback::NodesAreBack);
+                }
             }
             let (mut finished, is_stopped) = work.stage.take_outcome();
             self.stage_ends(&finished.measurements, &finished.profile, is_stopped);
@@ -215,33 +264,32 @@ impl Run {
                 return Ok(finished);
             };
             let steps = self.scope.watched(|| work.cutter.cut(&work.planner, &stage));
-            self.keeper.is_given_up = steps.is_err();
             work.earlier_rows += work.stage.done_rows();
             work.later_rows = work.planner.keepable_rows(&stage).unwrap_or(0.0);
-            work.stage = Steps::new(&stage, steps.map_err(|error| self.in_vain(error))?);
+            work.stage = Steps::new(&stage, steps.map_err(|error| in_vain(error, Flaw::CannotKeep))?);
         }
     }
 
     /// Brings what earlier attempts have kept to the nodes of this one.
-    async fn take_over(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<()> {
+    async fn take_over(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<(), Setback> {
         let snapshot = self.view.snapshot.clone();
         let domain = |node: NodeId| snapshot.member(node).map(|member| member.domain.clone());
         let mended = work.results.mend(attempt, self.totals.attempts, domain).await?;
-        let lost = || self.in_vain(Error::internal("both copies of a kept result are lost"));
+        let lost = || Setback::Flawed(Error::internal("both copies of a kept result are lost"), Flaw::KeptWorkLost);
         work.stage.charge(&mended.ok_or_else(lost)?);
         Ok(())
     }
 
     /// Runs the next wave of the stage's next step, and records it. Gives the nodes that were late for no reason.
     async fn run_wave(&mut self, work: &mut LongQuery, attempt: &mut Attempt) -> Result<BTreeSet<NodeId>> {
+        let (done_rows, all_rows) = (work.done_rows(), work.all_rows());
         let LongQuery { planner, results, stage, .. } = work;
         let assignment = attempt.assignment();
         let sizes = (work.step_rows, self.scope.node.workers);
         let Some(wave) = stage.next_wave(&assignment, sizes, self.scope.tracker.repeated(), results) else {
             return Ok(BTreeSet::new());
         };
-        let all_rows = (work.earlier_rows + work.later_rows.max(stage.all_rows())).max(1.0);
-        self.scope.tracker.wave_starts((work.earlier_rows + stage.done_rows()) / all_rows, wave.rows / all_rows);
+        self.scope.tracker.wave_starts(done_rows / all_rows, wave.rows / all_rows);
 
         let (step, layer) = (stage.step(), results.next_layer(self.totals.attempts));
         let plan = memory::interruptible(|| results.plan_of(step, wave.splits.as_deref()))??;

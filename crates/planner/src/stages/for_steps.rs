@@ -2,7 +2,7 @@
 
 use model::{
     Column, HeldId,
-    plan::{Hop, Hot, Route},
+    plan::{Hop, Hot, Operator, Route},
 };
 
 use crate::{
@@ -41,6 +41,19 @@ impl Planner {
         plan.walk(&mut |it| rows += Size::work_of(self, it));
         let written = if let Goal::Write(_) = self.goal { WRITTEN_ROW * plan.rows() / plan.nodes() } else { 0.0 };
         Some(rows + written)
+    }
+
+    /// On one node: the rows of the largest result that the present plan holds or is about to, and all rows that it moves.
+    pub(crate) fn rows_held_and_moved(&self) -> (f64, f64) {
+        let (mut held, mut moved) = (0.0_f64, 0.0);
+        let mut count = |it: &Candidate| match &it.step {
+            Step::Source(operator, _) if !matches!(**operator, Operator::Held { .. }) => {}
+            Step::Source(..) | Step::Checkpoint(_) => held = held.max(it.rows() / it.nodes()),
+            Step::Exchange(..) => moved += it.rows() / it.nodes(),
+            _ => {}
+        };
+        self.rounds.last().into_iter().for_each(|round| round.plan.walk(&mut count));
+        (held, moved)
     }
 
     /// The key by which the present plan shuffles a result that it is about to hold, in one hop and without exceptions.

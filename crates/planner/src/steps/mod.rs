@@ -20,6 +20,10 @@ use model::{
 pub(crate) use self::{cut::WRITTEN_ROW, tree::Size};
 use crate::Planner;
 
+/// Encoding a row, sending it, and writing it to two disks, as against handling it in an operator (journal/bugs/4254).
+const COPIED_ROW: f64 = 16.0;
+const HELD_PER_MOVED_ROW: f64 = 3.0;
+
 /// Whether statements keep their finished work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Keeping {
@@ -104,6 +108,13 @@ impl Planner {
             && !context.assignment.shards().is_empty()
             && !stage.operators().iter().any(runs_only_here);
         self.rows_to_the_end().filter(|_| can_keep)
+    }
+
+    /// Every held result of a long statement is copied to a second node. This says whether a query would then move many times
+    /// the rows that it otherwise does, and spend more on that than on doing all of its `rows` again.
+    pub fn is_dear_to_keep(&self, rows: f64) -> bool {
+        let (held, moved) = self.rows_held_and_moved();
+        !self.writes() && held > HELD_PER_MOVED_ROW * moved && COPIED_ROW * held > rows
     }
 }
 
