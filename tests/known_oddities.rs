@@ -41,6 +41,7 @@ const ODDITIES: &[(&str, &str)] = &[
         "own2true",
     ),
     ("SELECT substring('abcd', 2, 2) || substring(substring('abcd' FROM 2), 3) || substring('abcd' FOR 1)", "bcda"),
+    ("SELECT substring(3, CASE WHEN 1 IS DISTINCT FROM 2 THEN 4 END)", "7"),
     ("CREATE VIEW sums AS SELECT substring(3, 4); SELECT substring FROM sums", "7"),
     // It is how asyncpg sends `date.max`.
     ("SELECT 'infinity'::date", "infinity"),

@@ -3,7 +3,7 @@
 use futures::future::join_all;
 use itertools::Itertools;
 
-use crate::{files::tool, harness::Cluster};
+use crate::{files::tool, harness::Cluster, known_bug};
 
 #[tokio::test]
 async fn no_value_is_drawn_twice_through_any_node_or_after_a_rollback() {
@@ -121,4 +121,14 @@ async fn lastval_is_of_the_call_that_postgresql_makes_last() {
     }
     assert_eq!(client.row("SELECT currval('r')").await, "600");
     assert_eq!(client.row("INSERT INTO t (x) VALUES (nextval('t_id_seq')) RETURNING *").await, "6|7");
+}
+
+#[tokio::test]
+async fn rare_uses_of_sequences_give_postgresql_s_answers() {
+    let cluster = Cluster::start(1).await;
+    let client = cluster.connect(1).await;
+    client.run("CREATE SEQUENCE s; CREATE TABLE t (x bigint, z bigint); SELECT setval('s', 500)").await;
+    known_bug::shows("lastval fails after only setval", client.simple_query("SELECT lastval()").await.is_err());
+    let row = client.row("INSERT INTO t (z, x) (VALUES (nextval('s'), nextval('s'))) RETURNING *").await;
+    known_bug::shows("a row of VALUES in brackets draws in the order of the table's columns", row == "501|502");
 }

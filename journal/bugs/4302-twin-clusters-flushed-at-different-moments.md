@@ -6,6 +6,6 @@
 
 **Cause.** The test was wrong. Inlined rows are flushed after 20 seconds, and a table has no skew until then. A run that took longer could ask between the two clusters' flushes.
 
-**Fix.** If only one cluster has a skew, the test waits for the other's, and then compares them as before. A difference that stays still fails it.
+**Fix.** If only one cluster has a skew, the test compares all else, waits for the other's skew, and then compares them as before. A difference that stays still fails it.
 
 **Cost.** None. The product has not changed.

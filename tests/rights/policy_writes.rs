@@ -5,6 +5,7 @@ use fuzzer::PrivatePostgres;
 use super::random::sorted;
 use crate::{
     harness::{Client, Cluster, patiently},
+    known_bug,
     users::log_in,
 };
 
@@ -100,4 +101,41 @@ async fn an_open_write_does_not_commit_once_its_policies_are_stricter() {
             assert_eq!(admin.row("SELECT count(*) FROM t").await, u8::from(commits).to_string());
         }
     }
+}
+
+const LOW_OR_TEAM: &str = "CREATE USER ann PASSWORD 'pw'; CREATE ROLE team; CREATE TABLE t (k int); GRANT ALL ON t TO ann;
+    ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY low ON t USING (k < 5); CREATE POLICY wide ON t TO team USING (true)";
+
+#[tokio::test]
+async fn a_later_write_does_not_outlive_the_looser_policies_that_only_it_had() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run(LOW_OR_TEAM).await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    for (give, take) in
+        [("ALTER USER ann BYPASSRLS", "ALTER USER ann NOBYPASSRLS"), ("GRANT team TO ann", "REVOKE team FROM ann")]
+    {
+        for is_undone in [false, true] {
+            ann.run("BEGIN; INSERT INTO t VALUES (1); SAVEPOINT s").await;
+            admin.run(give).await;
+            ann.run("INSERT INTO t VALUES (9)").await;
+            admin.run(take).await;
+            match is_undone {
+                true => ann.run("ROLLBACK TO s; COMMIT").await,
+                false => assert_eq!(ann.state("COMMIT").await, "40001", "{take}"),
+            }
+        }
+    }
+    assert_eq!(admin.rows("TABLE t").await, ["1", "1"]);
+}
+
+#[tokio::test]
+async fn a_delete_of_no_rows_commits_under_stricter_policies() {
+    let cluster = Cluster::start(1).await;
+    let admin = cluster.connect(1).await;
+    admin.run(LOW_OR_TEAM).await;
+    let ann = log_in(&cluster, 1, "ann", "pw").await.unwrap();
+    ann.run("BEGIN; DELETE FROM t WHERE k = 1").await;
+    admin.run("DROP POLICY low ON t").await;
+    known_bug::shows("a DELETE of no rows rests on no policy", patiently(ann.simple_query("COMMIT")).await.is_ok());
 }

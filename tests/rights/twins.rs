@@ -176,6 +176,7 @@ async fn what_a_role_may_not_see_changes_none_of_its_answers_and_errors() {
         // A table has no skew until its rows are flushed, which each cluster does at a moment of its own.
         let is_flushed = |seen: &Result<Vec<String>, String>| !format!("{seen:?}").contains("None");
         if sql.contains("shard_skew") && is_flushed(&one) != is_flushed(&other) {
+            assert_eq!(without_skew(&one), without_skew(&other), "{sql}");
             eventually("both have flushed", async || {
                 (one, other) = both().await;
                 is_flushed(&one) && is_flushed(&other)
@@ -188,4 +189,9 @@ async fn what_a_role_may_not_see_changes_none_of_its_answers_and_errors() {
         answered += usize::from(one.is_ok());
     }
     assert!(answered > STATEMENTS * 2 / 3, "only {answered} were answered");
+}
+
+/// The skew is the last of a row's values.
+fn without_skew(seen: &Result<Vec<String>, String>) -> Result<Vec<&str>, &String> {
+    seen.as_ref().map(|rows| rows.iter().map(|row| row.rsplit_once(", ").map_or(row.as_str(), |it| it.0)).collect())
 }

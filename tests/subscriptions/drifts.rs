@@ -378,3 +378,77 @@ async fn a_source_that_was_put_back_stops_it_however_much_it_has_written_since()
         }
     }
 }
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn what_comes_with_a_truncate_of_all_partitions_does_not_hide_it() {
+    for changes in [
+        &["BEGIN; SAVEPOINT s; TRUNCATE t1, t2; RELEASE s; INSERT INTO t VALUES (1), (11); COMMIT"][..],
+        &["TRUNCATE t1, t2; INSERT INTO t VALUES (1), (11); UPDATE t SET b = 1"],
+        &["TRUNCATE t1, t2; ALTER TABLE t ALTER a SET DEFAULT 4"],
+        &["TRUNCATE t1, t2", "VACUUM FULL t"],
+    ] {
+        let pair = following().await;
+        assert!(stops_or_agrees(&pair, changes).await, "{changes:?}");
+        pair.stops_with("was truncated").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_truncate_of_all_partitions_is_noticed_after_their_new_rows_were_counted() {
+    let pair = following().await;
+    let held = stops_or_agrees(&pair, &["TRUNCATE t1, t2; INSERT INTO t VALUES (1), (11)", "VACUUM FULL t"]).await;
+    known_bug::shows("a subscription notices a TRUNCATE of all partitions that were refilled and copied", held);
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_partition_that_is_unlogged_only_for_its_load_is_noticed() {
+    for change in [
+        "CREATE UNLOGGED TABLE t3 PARTITION OF t DEFAULT; INSERT INTO t VALUES (20); ALTER TABLE t3 SET LOGGED",
+        "TRUNCATE t; ALTER TABLE t1 SET UNLOGGED; INSERT INTO t VALUES (1), (11); ALTER TABLE t1 SET LOGGED",
+    ] {
+        let pair = following().await;
+        assert!(stops_or_agrees(&pair, &[change]).await, "{change}");
+        pair.stops_with("unlogged").await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn new_files_for_empty_or_unlogged_partitions_do_not_stop_it() {
+    let pair = following().await;
+    pair.theirs.run("CREATE UNLOGGED TABLE t3 PARTITION OF t DEFAULT").await;
+    pair.skip(&pair.stops_with("unlogged").await).await;
+    for (mark, changes) in [
+        &["VACUUM FULL t"][..],
+        &["TRUNCATE t", "INSERT INTO t VALUES (1), (11)"],
+        &["DELETE FROM t", "CLUSTER t1 USING t1_pkey; CLUSTER t2 USING t2_pkey; CLUSTER t3 USING t3_pkey"],
+        &["VACUUM FULL t", "GRANT SELECT ON t1, t2, t3 TO PUBLIC"],
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        pair.theirs.run(&format!("INSERT INTO marks VALUES ({mark})")).await;
+        pair.agree_on("SELECT * FROM marks").await;
+        pair.ours.run("ALTER SUBSCRIPTION s DISABLE").await;
+        let slot = "SELECT count(*) FROM pg_replication_slots WHERE active";
+        eventually("its applier has ended", async || pair.theirs.row(slot).await == "0").await;
+        for change in changes.iter().chain(&["INSERT INTO marks VALUES (-1)"]) {
+            pair.theirs.run(change).await;
+        }
+        pair.ours.run("ALTER SUBSCRIPTION s ENABLE").await;
+        pair.agree_on("SELECT * FROM marks").await;
+        pair.agree_on(ALL).await;
+    }
+}
+
+#[tokio::test]
+#[ignore = "needs PostgreSQL 15"]
+async fn a_cluster_of_all_partitions_after_an_update_of_all_rows_does_not_stop_it() {
+    let pair = following().await;
+    let change = "UPDATE t SET b = 5; CLUSTER t1 USING t1_pkey; CLUSTER t2 USING t2_pkey";
+    assert!(stops_or_agrees(&pair, &[change]).await);
+    known_bug::shows("a CLUSTER without older rows stops nothing", pair.shown("state").await != "stopped");
+}

@@ -17,8 +17,11 @@ use crate::raft::Vote;
 /// commit this late takes it for unseen until then, since that leader may never tell.
 const LONG_MICROS: i64 = 100_000;
 
-#[derive(Default)]
+/// A leader that is still heard this long after a commit has had several turns to tell of its delay.
+const TOLD_WITHIN: Duration = Duration::from_secs(2);
+
 pub struct Delays {
+    started: Instant,
     /// The oldest first.
     untold: VecDeque<Delay>,
     /// The version through which this voter has proposed them, and in which term.
@@ -35,6 +38,8 @@ struct Delay {
     decided: i64,
     unseen_at: Instant,
     most_micros: i64,
+    /// Perhaps only this voter was late.
+    is_guess: bool,
 }
 
 /// Whose entry a commit was.
@@ -46,6 +51,16 @@ pub enum Proposer {
 }
 
 impl Delays {
+    pub fn new(started: Instant) -> Self {
+        let untold = VecDeque::new();
+        Self { started, untold, proposed: None, applying_after: None, last_snapshot: None, last_decision: None }
+    }
+
+    /// For each message of a leader. One that saw no delay tells nothing, so its silence must end the guesses.
+    pub fn note_leader(&mut self) {
+        while self.untold.pop_front_if(|it| it.is_guess && it.unseen_at.elapsed() >= TOLD_WITHIN).is_some() {}
+    }
+
     /// To be called before the snapshot's version is read.
     pub fn note_snapshot(&mut self) {
         self.last_snapshot = Some(Instant::now());
@@ -61,10 +76,13 @@ impl Delays {
             Proposer::ThisVoter => self.last_snapshot.zip(self.last_decision).map(|(unseen_at, (micros, at))| {
                 (unseen_at, micros + in_micros(unseen_at - at) - in_micros(at - unseen_at) - decided)
             }),
-            Proposer::Another(wall) => Some((Instant::now(), wall - decided)).filter(|it| it.1 >= LONG_MICROS),
+            // If the commit is older than this process, its lateness shows only that this voter was down.
+            Proposer::Another(wall) => Some((Instant::now(), wall - decided))
+                .filter(|it| (LONG_MICROS..=in_micros(self.started.elapsed())).contains(&it.1)),
         };
         if let Some((unseen_at, most_micros)) = unseen.filter(|it| it.1 > 0) {
-            self.untold.push_back(Delay { begun, decided, unseen_at, most_micros });
+            let is_guess = matches!(proposer, Proposer::Another(_));
+            self.untold.push_back(Delay { begun, decided, unseen_at, most_micros, is_guess });
         }
     }
 

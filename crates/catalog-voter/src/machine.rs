@@ -96,7 +96,7 @@ impl Machine {
         let applied = watch::Sender::new(Applied::of(&state, &disk.rows()?)?);
         Ok(Self {
             first_new_index: disk.log_file.indexes().end,
-            delays: Arc::default(),
+            delays: Arc::new(Delays::new(Instant::now()).into()),
             disk,
             applied,
             state: Arc::new(RwLock::new(Some(Arc::new(state)))),

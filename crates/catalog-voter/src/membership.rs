@@ -434,6 +434,9 @@ impl Membership {
                 // Raft hears the leader even while the disk hangs, or it would stand against that leader afterwards.
                 let appended = voter.raft.append_entries(request).await;
                 voter.machine.disk.appender.check_not_hanging()?;
+                if matches!(appended, Ok(Ok(_))) {
+                    voter.machine.delays.lock().note_leader();
+                }
                 sent(appended.map(Appended::from))
             }
             Message::Image(vote, meta) => {

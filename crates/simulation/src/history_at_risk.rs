@@ -308,20 +308,27 @@ fn no_deleted_row_is_read_as_of_now_after_all_clocks_were_set_back() {
     });
 }
 
-/// With the times before and during a DELETE that waits for the disks of the followers. An INSERT is followed by a
-/// commit of its statistics.
-fn after_a_stalled_commit(seed: u64, root: &Path) -> (Cluster, [String; 2]) {
+/// A write to a table of three rows, the rows that it leaves, and the milliseconds for which its commit waits.
+type Stall = (&'static str, i64, u64);
+
+const DELETE: Stall = ("DELETE FROM t WHERE k = 3", 2, 120);
+
+/// It is followed by a commit of its statistics.
+const INSERT: Stall = ("INSERT INTO t VALUES (4)", 4, 100);
+
+/// With the times before and during a write that waits for the disks of the followers.
+fn after_a_stalled_commit(seed: u64, root: &Path, (write, _, millis): Stall) -> (Cluster, [String; 2]) {
     let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
     cluster.execute(1, "CREATE TABLE t AS SELECT generate_series(1, 3) AS k").unwrap();
     // The leader records long waits twice a second.
     cluster.run_for(Duration::from_millis(130 * seed));
     let before = look(&mut cluster, 3);
     cluster.holds_commits.send_replace(true);
-    let reply = cluster.submit(1, "BEGIN; DELETE FROM t WHERE k = 3; COMMIT");
+    let reply = cluster.submit(1, &format!("BEGIN; {write}; COMMIT"));
     cluster.run_for(Duration::from_secs(1));
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
     cluster.holds_commits.send_replace(false);
-    cluster.run_for(Duration::from_millis(120));
+    cluster.run_for(Duration::from_millis(millis));
     let during = look(&mut cluster, 3);
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
     cluster.await_reply(&reply).unwrap();
@@ -350,33 +357,40 @@ fn restart(cluster: &mut Cluster, machines: &[usize]) {
 
 #[test]
 fn a_commit_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_took_effect() {
-    Runner::new(0..4).expect_no_failure(|seed, root| {
-        let (mut cluster, [before, during]) = after_a_stalled_commit(seed, root);
-        let times = [before, during, look(&mut cluster, 2)];
-        let check = |cluster: &mut Cluster| {
-            let counts = times.each_ref().map(|time| count_as_of(cluster, time));
-            assert_eq!(counts, [Ok(Value::Int(3)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(2))]);
-        };
+    Runner::new(0..4).expect_no_failure(|seed, root| check_times_around(seed, root, DELETE));
+}
+
+#[test]
+fn an_insert_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_took_effect() {
+    Runner::new(0..4).expect_no_failure(|seed, root| check_times_around(seed, root, INSERT));
+}
+
+fn check_times_around(seed: u64, root: &Path, stall @ (_, rows, _): Stall) {
+    let (mut cluster, [before, during]) = after_a_stalled_commit(seed, root, stall);
+    let times = [before, during, look(&mut cluster, rows)];
+    let check = |cluster: &mut Cluster| {
+        let counts = times.each_ref().map(|time| count_as_of(cluster, time));
+        assert_eq!(counts, [Ok(Value::Int(3)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(rows))]);
+    };
+    check(&mut cluster);
+    // The delay reaches the log with the next commit, or else by itself.
+    match seed {
+        0 => {}
+        1 => drop(cluster.execute(1, "CREATE TABLE other (k int)").unwrap()),
+        _ => cluster.run_for(Duration::from_secs(1)),
+    }
+    if seed > 0 {
+        restart(&mut cluster, if seed == 3 { &[1] } else { &[1, 2, 3] });
         check(&mut cluster);
-        // The delay reaches the log with the next commit, or else by itself.
-        match seed {
-            0 => {}
-            1 => drop(cluster.execute(1, "CREATE TABLE other (k int)").unwrap()),
-            _ => cluster.run_for(Duration::from_secs(1)),
-        }
-        if seed > 0 {
-            restart(&mut cluster, if seed == 3 { &[1] } else { &[1, 2, 3] });
-            check(&mut cluster);
-        }
-        cluster.execute(1, "TRUNCATE t").unwrap();
-        check(&mut cluster);
-    });
+    }
+    cluster.execute(1, "TRUNCATE t").unwrap();
+    check(&mut cluster);
 }
 
 #[test]
 fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
     Runner::new(0..3).expect_no_failure(|seed, root| {
-        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root);
+        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root, DELETE);
         restart(&mut cluster, &[1]);
         assert_eq!(count_as_of(&mut cluster, &during), Err(SqlState::NOT_IN_PREREQUISITE_STATE));
     });
@@ -385,7 +399,7 @@ fn a_follower_knows_of_a_wait_for_the_disks_that_its_leader_has_not_recorded() {
 #[test]
 fn a_wait_for_the_voters_disks_outlasts_a_restart_of_all_just_after_it() {
     Runner::new(0..4).expect_no_failure(|seed, root| {
-        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root);
+        let (mut cluster, [_, during]) = after_a_stalled_commit(seed, root, DELETE);
         restart(&mut cluster, &[1, 2, 3]);
         let held = count_as_of(&mut cluster, &during) != Ok(Value::Int(2));
         known_bug::may_show("AS OF shows no commit that was still under way", held);
@@ -401,5 +415,52 @@ fn a_restart_leaves_no_doubt_about_a_commit_that_nothing_has_followed() {
         let time = look(&mut cluster, 2);
         restart(&mut cluster, &[1, 2, 3]);
         assert_eq!(count_as_of(&mut cluster, &time), Ok(Value::Int(2)));
+    });
+}
+
+/// Machine 2 misses the last commit, and comes to lead `pause` after its return. Gives the count as of a time in its absence.
+fn under_a_leader_that_was_away(seed: u64, root: &Path, is_killed: bool, pause: Duration) -> Option<Value> {
+    let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
+    cluster.execute(1, "CREATE TABLE t AS SELECT generate_series(1, 3) AS k").unwrap();
+    cluster.run_for(Duration::from_secs(30));
+    if is_killed {
+        cluster.kill(2)
+    } else {
+        cluster.isolate(&[2])
+    }
+    cluster.run_for(Duration::from_secs(1));
+    cluster.execute(1, "DELETE FROM t WHERE k = 3").unwrap();
+    cluster.run_for(Duration::from_secs(1));
+    let time = look(&mut cluster, 2);
+    cluster.run_for(Duration::from_secs(1));
+    if is_killed {
+        cluster.start(2)
+    } else {
+        cluster.heal()
+    }
+    cluster.await_all_up();
+    cluster.run_for(pause);
+    // Either of the others may win each election.
+    for _ in 0..3 {
+        for other in [1, 3] {
+            restart(&mut cluster, &[other]);
+        }
+    }
+    count_as_of(&mut cluster, &time).ok()
+}
+
+#[test]
+fn the_absence_of_a_follower_leaves_no_doubt_when_it_comes_to_lead() {
+    Runner::new(0..4).expect_no_failure(|seed, root| {
+        let count = under_a_leader_that_was_away(seed, root, seed < 2, Duration::from_secs(10));
+        assert_eq!(count, Some(Value::Int(2)));
+    });
+}
+
+#[test]
+fn a_cut_of_a_follower_leaves_no_doubt_when_it_leads_just_after_it() {
+    Runner::new(0..2).expect_no_failure(|seed, root| {
+        let count = under_a_leader_that_was_away(seed, root, false, Duration::from_secs(1));
+        known_bug::may_show("AS OF reads the time for which the leader was cut off", count == Some(Value::Int(2)));
     });
 }

@@ -65,14 +65,19 @@ async fn of_partitions(
     // A TRUNCATE of the root, which is sent, gives all partitions new files in one transaction.
     let with_files = || parts.iter().filter_map(|&(old, now)| Some((old.filter(|it| it.file != 0)?, now)));
     let is_any_spared = with_files().any(|(old, now)| old.file == now.seen.file);
-    let earliest =
-        with_files().map(|(_, now)| now.class_xid).reduce(|one, other| if is_before(one, other) { one } else { other });
-    for &(old, &Part { seen: SeenPart { oid, xid, file, toast }, was_empty, class_xid, rows_sign, is_unlogged }) in
-        parts
-    {
+    let is_any_not_rewritten = is_any_spared || with_files().any(|(old, now)| keeps_toast(old, &now.seen));
+    let earliest = earliest_xid(with_files().map(|it| it.1));
+    for &(old, &Part { seen, was_empty, class_xid, rows_sign, is_unlogged }) in parts {
+        let SeenPart { oid, xid, file, toast } = seen;
         // Nothing is sent of an unlogged table. SET LOGGED is the usual rewrite of one partition without the others.
-        let was_rewritten_alone = |old: &SeenPart| is_any_spared && old.toast != toast && old.toast.min(toast) != 0;
-        if old.map_or(is_unlogged, |old| old.file != file && (is_unlogged || was_rewritten_alone(old))) {
+        let may_lack_writes = match old {
+            Some(old) if old.file == file || keeps_toast(old, &seen) => false,
+            Some(old) => is_unlogged || is_any_not_rewritten && old.toast.min(toast) != 0,
+            // A table's first file has its oid. A rewrite makes the table of large values after the new file.
+            None if toast != 0 => is_unlogged || is_any_not_rewritten && was_empty && file != oid && toast > file,
+            None => is_unlogged || is_any_spared && was_empty && file != oid && file != 0,
+        };
+        if may_lack_writes {
             lasting("is or has been unlogged", Some(class_xid));
             continue;
         }
@@ -96,21 +101,34 @@ async fn of_partitions(
     Ok(drifts)
 }
 
-/// The transaction that may have truncated all partitions at once since the baseline. A rewrite also gives them new files,
-/// but it touches a column.
-fn truncator_of_all(old: &Baseline, now: &Seen) -> Option<u32> {
+/// If so, ALTER TABLE has not rewritten it, and it is as logged or unlogged as before.
+fn keeps_toast(old: &SeenPart, new: &SeenPart) -> bool {
+    old.toast != 0 && old.toast == new.toast
+}
+
+/// The first transaction that may have truncated all partitions since the baseline. A rewrite also gives them new files,
+/// but it replaces their tables of large values. Where there are none, it shows by a touched column.
+///
+/// The flag is false if it looks like a VACUUM FULL that has found no rows. That may have followed a TRUNCATE.
+fn truncator_of_all(old: &Baseline, now: &Seen) -> Option<(u32, bool)> {
     let is_partitioned = old.parts.iter().any(|it| it.file == 0);
     let is_same = |new: &SeenColumn| old.columns.iter().any(|it| (it.number, it.xid) == (new.number, new.xid));
     let old_parts = BTreeMap::from_iter(old.parts.iter().filter(|it| it.file != 0).map(|it| ((it.oid, it.xid), it)));
     let parts =
         Vec::from_iter(now.parts.iter().filter_map(|it| Some((it, old_parts.get(&(it.seen.oid, it.seen.xid))?))));
-    let &(first, _) = parts.first()?;
+    let earliest = earliest_xid(parts.iter().map(|it| it.0))?;
+    let has_new_files = parts.iter().all(|(new, old)| old.file != new.seen.file && old.toast == new.seen.toast);
+    let is_not_rewritten =
+        parts.iter().any(|(new, old)| keeps_toast(old, &new.seen)) || now.columns.iter().all(|(it, _)| is_same(it));
     // VACUUM FULL takes a transaction for each partition, and counts its rows.
-    let is_truncated = parts
-        .iter()
-        .all(|(new, old)| old.file != new.seen.file && old.toast == new.seen.toast && new.class_xid == first.class_xid)
-        && (parts.len() > 1 || first.rows_sign != 0);
-    (is_partitioned && is_truncated && now.columns.iter().all(|(it, _)| is_same(it))).then_some(first.class_xid)
+    let are_counted_empty = parts.iter().all(|it| it.0.rows_sign == 0);
+    let is_at_once = parts.iter().all(|it| it.0.class_xid == earliest) && (parts.len() > 1 || !are_counted_empty);
+    (is_partitioned && has_new_files && is_not_rewritten && (is_at_once || are_counted_empty))
+        .then_some((earliest, is_at_once))
+}
+
+fn earliest_xid<'a>(parts: impl Iterator<Item = &'a Part>) -> Option<u32> {
+    parts.map(|it| it.class_xid).reduce(|one, other| if is_before(one, other) { one } else { other })
 }
 
 /// For the baseline that follows from `look`.
@@ -119,19 +137,27 @@ pub async fn truncation(known: &SubscribedTable, look: &Look, source: &mut Conne
     Ok(match (old.truncation, truncator_of_all(old, now).filter(|_| !look.leaves_out_truncates)) {
         (Some(Truncation::Sent(xid)), _) => old.truncation.filter(|_| !look.has_seen(xid)),
         // A TRUNCATE is flushed before it becomes visible, whatever `synchronous_commit` says.
-        (None, Some(xid)) => Some(Truncation::Awaited(xid, source.end_of_log().await?)),
+        (None, Some((xid, is_at_once))) => {
+            let end = source.end_of_log().await?;
+            (is_at_once || !source.has_rows(known.oid).await?).then_some(Truncation::Awaited(xid, end))
+        }
         (unchanged, _) => unchanged,
     })
 }
 
 /// For an awaited TRUNCATE that has not come. Rows from before it show that the files were only copied, as by VACUUM FULL.
+/// But such a copy counts its rows, so a file without a count settles it.
 pub async fn of_unsent_truncation(
     (known, xid): (&SubscribedTable, u32),
     publications: &[String],
+    look: &Look,
     source: &mut Connection,
 ) -> Result<Option<Drift>> {
-    let is_missed =
-        source.sends_truncates_of(known.oid, publications).await? && !source.has_rows_before(known.oid, xid).await?;
+    let mut parts = look.tables.get(&known.oid).into_iter().flat_map(|it| &it.parts);
+    let is_uncounted =
+        parts.any(|it| it.class_xid == xid && ![0, it.seen.oid].contains(&it.seen.file) && it.rows_sign < 0);
+    let is_missed = source.sends_truncates_of(known.oid, publications).await?
+        && (is_uncounted || !source.has_rows_before(known.oid, xid).await?);
     let message = format!("a partition of the source's table \"{}\" was truncated", known.name);
     Ok(is_missed.then(|| Drift::lasting(known.oid, message, Some(xid))))
 }

@@ -152,6 +152,7 @@ fn find_plain_substrings(tokens: &mut [TokenWithSpan]) {
             other => {
                 if let Some(name @ Some(_)) = open.last_mut()
                     && is_any(other, &["from", "for"])
+                    && !is_any(&tokens[at - 1].token, &["distinct"])
                 {
                     *name = None;
                 }

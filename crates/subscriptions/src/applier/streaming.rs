@@ -102,7 +102,8 @@ impl Applier {
         self.end_replay(reading, from).await?;
         while end.is_none_or(|end| self.position < end) {
             if reading.within.is_none() && reading.stop.is_none() && !reading.watch.awaited.is_empty() {
-                beside(&mut reading.stream, self.check_awaited(&mut reading.watch, reading.reached.0)).await?;
+                let Reading { stream, watch, round, reached, .. } = &mut *reading;
+                beside(stream, self.check_awaited(watch, round, reached.0)).await?;
             }
             let is_due = match reading.stream.take()? {
                 Some(event) => {

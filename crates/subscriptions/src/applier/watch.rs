@@ -10,7 +10,7 @@ use catalog::subscription::{Lsn, Subscription, Truncation};
 use model::{ClusterVersion, Error, Result, interrupt};
 use tokio::time::Instant;
 
-use super::Applier;
+use super::{Applier, round::Round};
 use crate::{
     drift::{self, Drift},
     relations,
@@ -152,15 +152,19 @@ impl Applier {
         }
     }
 
-    /// Fails if the stream has `reached` a place before which it should have brought a TRUNCATE.
-    pub(super) async fn check_awaited(&mut self, watch: &mut Watch, reached: Lsn) -> Result<()> {
+    /// Fails if the stream has `reached` a place before which it should have brought a TRUNCATE, and old rows may be left here.
+    pub(super) async fn check_awaited(&mut self, watch: &mut Watch, round: &mut Round, reached: Lsn) -> Result<()> {
         while let Some((&oid, &(xid, end))) = watch.awaited.iter().find(|(_, (_, end))| *end <= reached) {
             let Subscription { tables, publications, .. } = &self.subscription;
             if let Some(known) = tables.iter().find(|it| it.oid == oid)
                 && let Some(drift) =
-                    in_time(drift::of_unsent_truncation((known, xid), publications, &mut watch.source)).await?
+                    in_time(drift::of_unsent_truncation((known, xid), publications, &watch.look, &mut watch.source))
+                        .await?
             {
-                return Err(self.suspect(drift, end));
+                round.write_to(&mut self.target).await?;
+                if self.target.keeps_rows(&known.name).await? {
+                    return Err(self.suspect(drift, end));
+                }
             }
             self.settle_truncation(watch, oid, None);
         }

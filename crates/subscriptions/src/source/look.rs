@@ -181,6 +181,10 @@ impl Connection {
         self.ask_of_rows(oid, question, true).await
     }
 
+    pub async fn has_rows(&mut self, oid: u32) -> Result<bool> {
+        self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample})"), true).await
+    }
+
     /// Whether the table has a row that this transaction has written.
     pub async fn has_rows_of(&mut self, oid: u32, xid: u32) -> Result<bool> {
         self.ask_of_rows(oid, |sample, _| format!("EXISTS ({sample} WHERE xmin = '{xid}')"), true).await

@@ -107,13 +107,23 @@ impl Target {
         Deadline::default().within(truncate).await
     }
 
-    /// For a table that is to be copied again. Its rows are not ours to delete, since users may have written some.
-    pub async fn check_empty(&mut self, table: &FullName) -> Result<()> {
+    /// Whether the table has rows after what this transaction has written. It may write more afterwards.
+    pub async fn keeps_rows(&mut self, table: &FullName) -> Result<bool> {
+        Deadline::default().within(self.start_writing()).await?;
+        self.has_rows(table).await
+    }
+
+    async fn has_rows(&mut self, table: &FullName) -> Result<bool> {
         let query = format!("SELECT 1 FROM {} LIMIT 1", sql::quote_full_name(table));
         let Outcome::Rows { batches, .. } = Deadline::default().within(self.execute(&query)).await? else {
             return Err(Error::internal("a query has no answer"));
         };
-        if batches.try_collect::<Vec<_>>().await?.iter().all(|batch| batch.num_rows() == 0) {
+        Ok(batches.try_collect::<Vec<_>>().await?.iter().any(|batch| batch.num_rows() > 0))
+    }
+
+    /// For a table that is to be copied again. Its rows are not ours to delete, since users may have written some.
+    pub async fn check_empty(&mut self, table: &FullName) -> Result<()> {
+        if !self.has_rows(table).await? {
             return Ok(());
         }
         let message = format!("table \"{table}\" must be copied again, and still has rows here");
