@@ -308,28 +308,28 @@ fn no_deleted_row_is_read_as_of_now_after_all_clocks_were_set_back() {
     });
 }
 
-/// A write to a table of three rows, the rows that it leaves, and the milliseconds for which its commit waits.
-type Stall = (&'static str, i64, u64);
+/// A write, the table's rows before and after it, and the milliseconds for which its commit waits.
+type Stall = (&'static str, [i64; 2], u64);
 
-const DELETE: Stall = ("DELETE FROM t WHERE k = 3", 2, 120);
+const DELETE: Stall = ("DELETE FROM t WHERE k = 3", [3, 2], 120);
 
 /// It is followed by a commit of its statistics.
-const INSERT: Stall = ("INSERT INTO t VALUES (4)", 4, 100);
+const INSERT: Stall = ("INSERT INTO t VALUES (2)", [1, 2], 100);
 
 /// With the times before and during a write that waits for the disks of the followers.
-fn after_a_stalled_commit(seed: u64, root: &Path, (write, _, millis): Stall) -> (Cluster, [String; 2]) {
+fn after_a_stalled_commit(seed: u64, root: &Path, (write, [rows, _], millis): Stall) -> (Cluster, [String; 2]) {
     let mut cluster = Cluster::found_inlining(seed, root, 3, 256 << 10);
-    cluster.execute(1, "CREATE TABLE t AS SELECT generate_series(1, 3) AS k").unwrap();
+    cluster.execute(1, &format!("CREATE TABLE t AS SELECT generate_series(1, {rows}) AS k")).unwrap();
     // The leader records long waits twice a second.
     cluster.run_for(Duration::from_millis(130 * seed));
-    let before = look(&mut cluster, 3);
+    let before = look(&mut cluster, rows);
     cluster.holds_commits.send_replace(true);
     let reply = cluster.submit(1, &format!("BEGIN; {write}; COMMIT"));
     cluster.run_for(Duration::from_secs(1));
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, true));
     cluster.holds_commits.send_replace(false);
     cluster.run_for(Duration::from_millis(millis));
-    let during = look(&mut cluster, 3);
+    let during = look(&mut cluster, rows);
     [2, 3].into_iter().for_each(|machine| cluster.set_disk_hung(machine, false));
     cluster.await_reply(&reply).unwrap();
     (cluster, [before, during])
@@ -365,12 +365,12 @@ fn an_insert_that_waits_for_the_voters_disks_is_not_read_as_of_a_time_before_it_
     Runner::new(0..4).expect_no_failure(|seed, root| check_times_around(seed, root, INSERT));
 }
 
-fn check_times_around(seed: u64, root: &Path, stall @ (_, rows, _): Stall) {
+fn check_times_around(seed: u64, root: &Path, stall @ (_, [old_rows, rows], _): Stall) {
     let (mut cluster, [before, during]) = after_a_stalled_commit(seed, root, stall);
     let times = [before, during, look(&mut cluster, rows)];
     let check = |cluster: &mut Cluster| {
         let counts = times.each_ref().map(|time| count_as_of(cluster, time));
-        assert_eq!(counts, [Ok(Value::Int(3)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(rows))]);
+        assert_eq!(counts, [Ok(Value::Int(old_rows)), Err(SqlState::NOT_IN_PREREQUISITE_STATE), Ok(Value::Int(rows))]);
     };
     check(&mut cluster);
     // The delay reaches the log with the next commit, or else by itself.
