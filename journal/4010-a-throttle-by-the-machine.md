@@ -48,6 +48,7 @@ Median and 90% in seconds, of about 15 joins and 50 commits a run. All answers w
 | bytes only, floor 10 MB/s a core | 0 | 192, 5 | 0.20, 0.46 | 0.14, 0.24 | 14.9 |
 | both, that floor, two runs | 4 | 192, 5 | 0.22 to 0.28, 0.31 to 0.56 | 0.16, 0.25 | 14.8, 16.6 |
 | both, floor 20 MB/s a core | 2 | 384, 8 | 1.56, 1.8 | 0.52, 1.6 | 14.6 |
+| **as chosen below**, two runs | 8 | 128, 4 | 0.17, 0.26 to 0.35 | 0.11, 0.17 | 17.0, 17.8 |
 
 On the model nearly all of the gain is the bytes'. Their floor must be below what the link carries.
 
@@ -67,7 +68,7 @@ Two looser settings were then tried on those machines, with the shortest of the 
 | 4, 192, 5 | a third, 10 | 49.5, then 28.2 (11.7) | 0.24, 0.41 | 0.65, 3.3 | 0.17, 1.4 |
 | 2, 384, 8 | a half, 20 | 23.5, then 33.4 (11.7) | 0.50, 0.35 | 0.60, 3.4 | 0.18, 2.2 |
 
-**No setting kept both aims**, and the waits come first. I chose one between the first two: a rest of 8, 128 KiB and 4 ms, with floors of a quarter and 5 MB/s. It was not measured before it was chosen.
+**No setting kept both aims**, and the waits come first. I chose one between the first two: a rest of 8, 128 KiB and 4 ms, with floors of a quarter and 5 MB/s. It was measured only on the model, after the choice.
 
 What stands in the way is that a long statement's waves end with their slowest machine, while most others idle. The throttle slows the fullest machines most, as it must. So the next step is to give those fewer of a write's shards, as queries now do.
 The second is to take the hypervisor's delay out of both measurements, by what the waits are while the background rests.
