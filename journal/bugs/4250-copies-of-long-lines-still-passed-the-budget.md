@@ -6,7 +6,7 @@
 
 **Cause.** [3651](3651-long-lines-on-many-parsers-passed-the-budget.md) bounded the parsers, but every other buffer on the way also holds a whole line: the cutter's, the queue to the write, the packed copy for another attempt, and the encoders'. One `COPY` of lines of 4 MB took the node to 97 to 141 MiB, two to 190, and three to the ceiling. Yet eleven had a place. At the ceiling, their connections went on growing their buffers, which no statement's watch covers.
 
-**Fix.** The lines of over 1 MiB that a node receives at once may come to a 24th of its pool (`scheduler/src/long_lines.rs`). A `COPY` asks as its line grows. If there is no room, it ends its round and waits, with at most the beginning of that line. It makes way after two seconds if others wait.
+**Fix.** The lines of over 1 MiB that a node receives at once may come to a 24th of its pool (`scheduler/src/long_lines.rs`). A `COPY` asks as its line grows. If there is no room, it ends its round and waits, with at most the beginning of that line. It makes way after two seconds if others wait. In six runs on crowded cores the peak was then 172 to 183 MiB, and no `COPY` was refused.
 
 **A wrong turn.** At first a waiting `COPY` kept its round open. It then held a ticket that the one with the room needed, and twelve took two minutes instead of eight seconds.
 

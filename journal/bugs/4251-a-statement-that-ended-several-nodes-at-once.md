@@ -8,6 +8,8 @@
 
 **Fix.** Each failure domain that dies counts, and so does each new process of a node that has failed. The third death starts a control as soon as one of the dead has restarted. The first version did not wait for that proof, and the simulation showed it holding statements back for bad links. After a control, the coordinator calls all nodes to see how many have died this time. Five deaths and one quiet control are then enough, if that control was three times as long as the attempts. So a statement that ends several nodes at once does so twice, or three times if it takes longer over it the second time. For deaths that come one at a time, the rule and its odds are as before.
 
+On a moderately optimised build and crowded cores, the case then ended nodes 5, 6 and 5 times.
+
 **What cannot be had.** No rule that experiments can stay under two rounds. A statement that ends N nodes within the time of one message ends 2N.
 
 **Test.** `a_statement_that_ends_most_of_its_nodes_at_once_does_so_only_twice` in the simulation, and `one_control_is_enough_if_several_domains_die_at_once_after_it`.
