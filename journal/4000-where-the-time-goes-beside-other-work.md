@@ -17,11 +17,11 @@ The clients ask 21 joins at random, each on a new connection, beside three small
 
 | phase | took | limit | half, 90%, last | computing | sending | disk | stolen | waiting | for what |
 |---|---|---|---|---|---|---|---|---|---|
-| The load | 242 s | 12 s | 191, 234, 242 s | 12% | 20 | 1 | 4 | **63** | tickets and the catalog. The voters' machines were twice as busy as the median, and the leader gave up as too slow |
-| 6,000 joins an hour | | | | 10 | 13 | 0 | 2 | 76 | requests |
-| 24,000 | | | | 30 | 19 | 0 | 4 | 47 | one slow machine, 13% idle |
-| 40,000 | | | | 35 | 23 | 0 | 6 | **36** | the same machine, 1% idle |
-| 6,000 beside the long statements | 176 s | | | 29 | 29 | 0 | 8 | 34 | the run queue, below |
+| The load | 242 s | 12 s | 191, 234, 242 s | 13% | 22 | 1 | 4 | **59** | tickets and the catalog. The voters' machines were twice as busy as the median, and the leader gave up as too slow |
+| 6,000 joins an hour | | | | 11 | 14 | 0 | 2 | 73 | requests |
+| 24,000 | | | | 34 | 20 | 0 | 5 | 40 | one slow machine, 13% idle |
+| 40,000 | | | | 39 | 25 | 0 | 6 | **29** | the same machine, 1% idle |
+| 6,000 beside the long statements | 176 s | | | 32 | 32 | 0 | 9 | 26 | the run queue, below |
 
 | Joins an hour | Beside | short: median, slowest 1% | medium | heavy | a small commit |
 |---|---|---|---|---|---|

@@ -523,3 +523,21 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [3700](3700-what-a-recovery-must-not-undo.md) What a recovery must not undo
 - [3750](3750-telling-a-crash-from-a-restart.md) Telling a crash from a restart
 - [3900](3900-where-the-bugs-of-0-10-stand.md) Where the bugs of 0.10 stand
+- [4000](4000-where-the-time-goes-beside-other-work.md) Where the time goes beside other work
+- [4010](4010-a-throttle-by-the-machine.md) Background work gives way by the machine
+- [4050](4050-the-shard-map-changes-in-waves.md) The shard map changes in waves
+- [4051](4051-machines-are-kept-even.md) Machines are kept even, and a drain splits nothing
+- [4090](4090-reads-leave-a-full-machine.md) Reads leave a full machine
+- [4091](4091-heirs-of-avoided-nodes.md) The heirs of avoided nodes
+- [4092](4092-short-tickets-by-replica-group.md) Short tickets by replica group
+- [4130](4130-long-commits-on-wide-clusters.md) A correction of some thousand rows is inlined on a wide cluster
+- [4131](4131-inlined-deletions-of-merged-rows.md) Inlined deletions must not slow the scans of merged segments
+- [4132](4132-a-small-commit-wakes-few-nodes.md) A small commit wakes few nodes
+- [4170](4170-what-a-parallel-load-waits-for.md) What a parallel load waits for
+- [4171](4171-tickets-and-turns-of-loads.md) Tickets and turns of loads
+- [4172](4172-two-proposals-at-a-time.md) Two proposals at a time
+- [4210](4210-when-a-large-cut-heals.md) When a large cut heals
+- [4252](4252-the-next-attempt-as-a-function.md) The next attempt as a function of the last
+- [4253](4253-taking-nodes-back-between-waves.md) Taking nodes back between waves
+- [4290](4290-when-a-commit-took-effect.md) When a commit took effect
+- [4291](4291-what-was-tried-and-left.md) What was looked at and left

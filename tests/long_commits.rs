@@ -58,6 +58,20 @@ async fn a_transaction_makes_files_of_many_rows_before_it_reads_them_and_a_savep
 }
 
 #[tokio::test]
+async fn a_transaction_from_before_a_split_reads_and_changes_its_own_long_writes() {
+    let (cluster, client) = with_large_table().await;
+    let (other, update) = (cluster.connect(1).await, "UPDATE t SET v = v + 1 WHERE k <= 500");
+    client.run(&format!("BEGIN; {TOTALS}")).await;
+    cluster.launcher("add --nodes 4").await;
+    let shards = async || other.row("SELECT count(DISTINCT shard) FROM shardline.shards").await.parse::<u64>().unwrap();
+    eventually("the shards are split", async || shards().await >= 2 * SHARDS).await;
+    client.run(update).await;
+    assert_eq!(client.row(TOTALS).await, "100000|5000050000|500");
+    client.run(&format!("{update}; COMMIT")).await;
+    assert_eq!(other.row(TOTALS).await, "100000|5000050000|1000");
+}
+
+#[tokio::test]
 async fn many_rows_of_one_key_or_with_a_unique_key_go_to_files() {
     let (_cluster, client) = with_large_table().await;
     client.copy("COPY t FROM STDIN", "7\t1\n".repeat(2000)).await.unwrap();

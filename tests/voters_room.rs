@@ -62,7 +62,16 @@ async fn only_what_makes_room_may_use_the_second_half_of_the_reserve() {
     client.run("CREATE TABLE a AS SELECT generate_series(1, 100000) AS k; CREATE TABLE b AS TABLE a").await;
     leave_free(&cluster, 40);
     let mut clones = (0..).map(|number| format!("CREATE TABLE c{number} CLONE a"));
-    eventually("a clone is refused", async || client.simple_query(&clones.next().unwrap()).await.is_err()).await;
+    // Voters look at their disks twice a second, and the leader asks them as often.
+    let mut accepted_at = Instant::now();
+    eventually("clones are refused for two seconds", async || {
+        match client.simple_query(&clones.next().unwrap()).await {
+            Ok(_) => accepted_at = Instant::now(),
+            Err(error) => assert_eq!(error.code().unwrap().code(), "53100"),
+        }
+        accepted_at.elapsed() > Duration::from_secs(2)
+    })
+    .await;
     assert_eq!(client.state("CREATE TABLE d (k int)").await, "53100");
     client.run("DROP TABLE a").await;
     client.run("TRUNCATE b").await;

@@ -857,3 +857,35 @@ One entry for each: how it showed, its cause, the fix, its test and the cost. [7
 - [3850](3850-a-deposed-leaders-commit-ended-a-sound-voter.md) A deposed leader's commit index ended a sound voter
 - [3851](3851-a-dead-connection-outlived-a-restart.md) A connection to a machine that had lost power outlived its restart
 - [3852](3852-voters-that-only-the-log-named.md) Voters that only the log named were neither told nor asked
+
+**0.10: Beside the work on speed**
+- [4001](4001-own-writes-were-hidden-after-a-split.md) A transaction lost sight of its own writes after a split
+- [4002](4002-a-test-of-the-voters-reserve-took-one-refusal-for-all.md) A test of the voters' reserve took one refusal for a lasting one
+- [4052](4052-a-drain-rewrote-all-data.md) The drain of one machine in fifty rewrote all data
+- [4093](4093-a-busy-node-was-taken-for-a-straggler.md) A busy node was taken for a straggler
+- [4211](4211-a-healed-cut-kept-the-cluster-down.md) A cut that had healed kept the cluster from answering
+- [4212](4212-the-catalog-was-blamed-for-lost-shards.md) A sound catalog was said to be out of reach
+- [4213](4213-a-commit-waited-for-statistics-behind-a-cut.md) A commit waited for statistics behind a cut
+- [4250](4250-copies-of-long-lines-still-passed-the-budget.md) COPYs of long lines still passed the budget
+- [4251](4251-a-statement-that-ended-several-nodes-at-once.md) A statement that ended several nodes at once still ended dozens
+- [4254](4254-kept-work-copied-rows-that-need-not-move.md) Kept work copied rows that need not move
+- [4255](4255-a-write-with-returning-lost-its-spill-space.md) A write with RETURNING failed when its spill space was taken back
+
+**0.10: Wrong answers that were left**
+- [4292](4292-as-of-showed-a-commit-that-still-waited.md) AS OF showed a commit that was still waiting
+- [4293](4293-a-function-named-like-a-cast.md) A function that was named like a cast lost its calls
+- [4294](4294-serializable-missed-a-new-schema.md) SERIALIZABLE missed a schema of the search path
+- [4295](4295-a-truncate-removed-rows-that-a-rewrite-took-in.md) A TRUNCATE removed the rows that a rewrite had taken in
+- [4296](4296-lastval-of-the-wrong-sequence.md) lastval gave the value of another sequence
+- [4297](4297-a-write-outlived-its-policy.md) An open write outlived its policy
+- [4298](4298-a-held-back-sync.md) A Sync that was held back met old rights
+- [4299](4299-a-token-on-a-node-that-lagged.md) A console's token outlived NOLOGIN on a node that lagged
+- [4300](4300-truncates-and-partitions-that-a-subscription-missed.md) A subscription missed a TRUNCATE of all partitions, and a partition that came and went
+- [4301](4301-an-unlogged-partition.md) A subscription missed the writes to an unlogged partition
+- [4302](4302-twin-clusters-flushed-at-different-moments.md) A test's twin clusters flushed at different moments
+- [4303](4303-as-of-doubted-a-followers-absence.md) AS OF doubted the time of a follower's absence
+- [4304](4304-a-second-write-outlived-nobypassrls.md) A second write outlived NOBYPASSRLS
+- [4305](4305-a-subscription-stopped-for-a-truncate-that-never-was.md) A subscription stopped for a TRUNCATE that never was
+- [4306](4306-a-truncate-of-all-partitions-was-still-missed.md) A TRUNCATE of all partitions was still missed
+- [4307](4307-a-partition-that-was-loaded-unlogged-was-missed.md) A partition that was loaded unlogged was missed
+- [4308](4308-leftovers-of-substring-and-lastval.md) Leftovers of substring and lastval

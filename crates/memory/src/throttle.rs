@@ -7,8 +7,7 @@
 
 use std::{
     cell::Cell,
-    future::poll_fn,
-    pin::{Pin, pin},
+    pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
@@ -20,7 +19,7 @@ use tokio::{
     time::{Instant, Sleep, sleep_until},
 };
 
-use crate::{cpu::estimated_cpu_time, pace::waited_for_a_core, watch};
+use crate::{pace::waited_for_a_core, watch};
 
 /// For so long after foreground work on a node, more of it is taken to run on the node's machine.
 const FOREGROUND_LINGERS: Duration = Duration::from_secs(5);
@@ -125,21 +124,6 @@ impl Throttle {
     /// When it was last noted, if that was lately.
     pub(crate) fn foreground_at(&self) -> Option<Instant> {
         self.state.lock().foreground_at.filter(|at| at.elapsed() < FOREGROUND_LINGERS)
-    }
-
-    /// Runs work that no statement waits for, with rests between its turns. It must hold no lock that statements take.
-    pub async fn in_background<T>(&self, work: impl Future<Output = T>) -> T {
-        let (mut work, mut rest) = (pin!(work), Rest::default());
-        poll_fn(|context| {
-            if self.foreground_at().is_none() {
-                return work.as_mut().poll(context);
-            }
-            ready!(rest.poll(self, context));
-            let (before, polled) = (estimated_cpu_time(), work.as_mut().poll(context));
-            self.add_turn(estimated_cpu_time().saturating_sub(before));
-            polled
-        })
-        .await
     }
 
     /// This thread has just done so much background work.
@@ -311,8 +295,6 @@ mod tests {
         };
         assert!(!rests(Priority::Foreground, 50 * MS, true).await);
         assert!(!rests(Priority::Background, 50 * MS, false).await);
-        assert!(throttle.in_background(async {}).now_or_never().is_some());
         assert!(rests(Priority::Background, 50 * MS, true).await);
-        assert!(throttle.in_background(async {}).now_or_never().is_none());
     }
 }

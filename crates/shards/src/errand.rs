@@ -121,7 +121,10 @@ impl Shards {
         let this = self.clone();
         let work = async move {
             let latest = this.0.catalog.latest();
-            let snapshot = if latest.version() < version { this.0.catalog.at(version).await? } else { latest };
+            // A transaction finds its own files by the shards of its snapshot, which may have been split since.
+            let is_exact = matches!(errand, Errand::Spill { .. } | Errand::WriteNarrow { .. });
+            let snapshot =
+                if is_exact || latest.version() < version { this.0.catalog.at(version).await? } else { latest };
             this.charged(async |account| this.perform(&errand, &snapshot, &account).await).await
         };
         AbortOnDropHandle::new(memory::spawn_on(&self.0.workers, TheNode, work)).await.map_err(Error::internal)?
