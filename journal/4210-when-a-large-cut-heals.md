@@ -81,3 +81,6 @@ While five peers stay silent, as after the loss of a machine, a lost link to one
 
 [3762](bugs/3762-a-node-that-was-back-was-left-out.md) had each end answer with its name at once, and [3851](bugs/3851-a-dead-connection-outlived-a-restart.md) pings at news of a restart.
 The ping also covers a process that lost its power before it could answer, so it stays, and the extra frame is gone with its test.
+
+**A bound that was dropped is back.** The simulation first allowed a statement three attempts across the cut. One seed then needed four, and the bound was replaced by a test of a lone statement. An independent review found that weaker.
+The bound is checked again, as a known bug that some seeds show. The cause of the fourth attempt is not known.

@@ -128,5 +128,17 @@ mod tests {
         assert!(by_older_code(2, &usual, &map, &AVOIDED).is_none());
         let third = |at: usize, owner| if at % 64 == 20 { map.shards[at].replicas[2].node } else { owner };
         assert_eq!(by_older_code(128 + 2 * 20 + 1, &usual, &map, &AVOIDED), Some(usual.with_owners(third)));
+        for (position, shard) in map.shards.iter().enumerate() {
+            let usable = Vec::from_iter(shard.replicas.iter().map(|it| it.node).filter(|it| !AVOIDED.contains(it)));
+            for later in 0..2 {
+                let moved = by_older_code(128 + 2 * (position % 64) as u8 + later, &usual, &map, &AVOIDED).unwrap();
+                let wanted = |at: usize, owner| match usable.get(1 + usize::from(later)) {
+                    _ if at != position => owner,
+                    Some(&other) => other,
+                    None => usable[0],
+                };
+                assert_eq!(moved, moved.with_owners(wanted));
+            }
+        }
     }
 }

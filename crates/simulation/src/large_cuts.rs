@@ -5,7 +5,7 @@ use std::{path::Path, time::Duration};
 use model::Value;
 use timeouts::{PROMISED_DELAY, PROMISED_ERROR, RETURN_PROBE};
 
-use crate::{cluster::Cluster, history::History, runner::Runner, scenarios::PROMPT};
+use crate::{cluster::Cluster, history::History, known_bug, runner::Runner, scenarios::PROMPT};
 
 const MACHINES: usize = 24;
 const CUT_OFF: usize = 12;
@@ -83,6 +83,8 @@ impl Cut {
             assert!(outcome.is_ok() && *ended - sent < PROMPT, "{:?} after {began:?}: {outcome:?}", (sent, ended));
         }
         assert_eq!(self.most_attempts("later"), 1);
+        // One that meets the cut, one that finds a shard without a replica, and one once that is back.
+        known_bug::may_show("three attempts take a statement across a large cut", self.most_attempts("meanwhile") <= 3);
         self.history.check();
     }
 }
