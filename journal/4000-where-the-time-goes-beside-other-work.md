@@ -43,3 +43,63 @@ Heavy threads are nice, yet the kernel puts each process that has its own sessio
 - The cut brought only 48 detours, and no error. The joins waited for tickets, while the machines were a third idle.
 
 A growth to 448 nodes took 29 s and a drain to 440 took 43 s, and neither slowed the joins. But the large tables had been dropped, so there were only 7 GB to spread. Later runs keep them.
+
+## After
+
+Release 0.9 (87b717ac) and then 8047b250 ran on the same machines of a second cluster, with seed 47 and the same arrivals. Fixed work took those machines 0.83 to 1.36 times the median. **Each figure is from one run.**
+The host withheld 4 to 9% of the time, and at times half of a single machine's. The mixes ran for 40 to 60 s, so their slowest 1% are about the third longest wait, or the longest.
+All 22 joins equalled DuckDB's on both builds, and on the new one again at the end. Each of the new build's 6,577 recorded requests was right, or was an explicit error during the cut. No node passed 108 MiB in samples two seconds apart.
+
+| phase | build | took | limit | half, 90%, last | computing | sending | disk | stolen | waiting | the fullest machine was idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| The load | 0.9 | 209 s | 12 s | 177, 206, 209 s | 12% | 20 | 1 | 7 | 59 | 23% |
+| | new | **94 s** | | 52, 72, 94 s | 28 | 24 | 0 | 7 | 41 | 9 |
+| 24,000 joins an hour | 0.9 | | | | 31 | 21 | 0 | 5 | 43 | 6 |
+| | new | | | | 32 | 16 | 0 | 5 | 46 | 23 |
+| 40,000 | 0.9 | | | | 34 | 22 | 0 | 6 | 38 | 6 |
+| | new | | | | 38 | 21 | 0 | 9 | 32 | 12 |
+| 6,000 beside the long statements | 0.9 | 372 s | | | 25 | 25 | 0 | 7 | 42 | 17 |
+| | new | 270 s | | | 27 | 25 | 0 | 8 | 39 | 16 |
+
+Each build was loaded by its own benchmark, and [the new one cuts its work better](4170-what-a-parallel-load-waits-for.md). **Most of the load's gain is that loader's.** The engine's own share was not measured here, and on one machine it was nil.
+The new load's last machine was a slow one, at 1.33 times the median. Its loaders began up to 10 s apart, and the longest took 84 s. In that load the first leader gave up as too slow, and one checkpoint took 7 s.
+
+Each cell is the median and the slowest 1% in seconds. The aims are 2, 8 and 16 s.
+
+| Joins an hour | Beside | build | short | medium | heavy | a small commit |
+|---|---|---|---|---|---|---|
+| 6,000 | nothing | 0.9 | 0.21, 0.9 | 0.58, 1.0 | 0.54, 0.7 | 0.16, 0.4 |
+| | | new | 0.22, 1.1 | 0.55, 1.0 | 0.51, 1.1 | 0.04, 0.2 |
+| 24,000 | nothing | 0.9 | 0.76, **7.6** | 2.1, **11.8** | 5.0, **20** | 0.52, 1.3 |
+| | | new | 0.31, **3.1** | 1.1, 4.9 | 2.0, 6.2 | 0.06, 0.3 |
+| 32,000 | nothing | 0.9 | 2.3, **8.9** | 8.1, **27** | 14, **29** | 0.53, 1.8 |
+| | | new | 0.85, **10.8** | 11, **29** | 19, **29** | 0.09, 1.4 |
+| 40,000 | nothing | 0.9 | 6.3, **23** | 15, **36** | 19, **34** | 0.98, 3.0 |
+| | | new | 3.2, **14** | 14, **31** | 24, **32** | 0.42, 2.6 |
+| 6,000 | four `CREATE TABLE AS` in turn | 0.9 | 2.1, **21** | 8.9, **82** | 11, **95** | 1.3, 14 |
+| | | new | 0.40, **2.2** | 1.5, **8.1** | 1.4, 9.1 | 0.08, 0.6 |
+| 18,000 | nothing, just after those | 0.9 | 4.9, **13** | 15, **37** | 25, **32** | 1.6, 5.0 |
+| | | new | 0.34, **2.6** | 1.9, 6.6 | 2.5, 7.6 | 0.05, 0.6 |
+| 18,000 | a machine is drained, in 63 s | new | 0.29, 1.4 | 0.91, 5.8 | 1.3, 5.2 | 0.05, 0.4 |
+| 18,000 | 48 nodes join, in 93 s | new | 0.39, **3.6** | 1.5, **8.3** | 1.8, 10.7 | 0.07, 0.6 |
+
+- **The drain of 0.9 split every shard, and had not ended after 275 s.** Meanwhile 839 statements took over 10 s, half of them over a minute. Its clients' record was lost.
+  By a mistake in the script the growth then began beside it, with both sets of clients. That took 313 s more, and is no baseline for a growth.
+- The last long statement of 0.9 lost an attempt to a link that was judged lost, and took 308 s. On the first cluster it had taken 118 s, with the waits of the table above. So this run may flatter the gain.
+- The two middle long statements took 20 and 78 s beside the joins. Alone, on the same machines and an earlier build of this release, they had taken 10 and 34 s. The last was not timed alone.
+- A correction took 0.73 s instead of 1.6. At 24,000 joins an hour, the machines wrote 345 MB instead of 1,728. After eight corrections `orders` had 3,200 segments instead of 8,900, but after twenty it had 9,600, as with 0.9.
+  One checkpoint was logged as slow, against 74. The size of the voters' files was not noted.
+
+**The cut** of ten machines for 40 s, at 12,000 joins an hour, left some shards without a replica. All errors said so, and the last came within a second of the heal. The first waiting join was answered 3 s after it, and the aims held again from about 28 s on.
+The cut of the leader's machine was tried only on 974fe068, where no statement failed and the longest wait was 7 s. The same scene on the new build hit a follower, since the leader had changed.
+
+## What stands in the way
+
+| Aim | Reached | In the way | The measurement |
+|---|---|---|---|
+| The mix keeps its aims at 40,000 an hour | **No.** At 24,000 only short joins miss, and at 32,000 all do. The highest rate is about that of 0.9 | Every query needs every machine, and which one is full changes within seconds, faster than [reads can leave it](4090-reads-leave-a-full-machine.md). Heavy statements then queue for tickets. And 40,000 needs nearly all cores of these machines | The machines were 22% busy at 6,000 and 54% at 24,000, which gives over 80% at 40,000 before any unevenness. At 32,000 they were 41% idle and the fullest 17%, yet heavy joins waited 19 s. More heavy tickets were not tried |
+| Its aims hold at 18,000 during a drain and a growth | The drain does. The growth misses by 1.6 s for short joins and 0.3 s for medium ones | Not sampled apart. Short joins also missed without it | 2.6 s when calm. With a third of the data, an earlier build kept all aims in both |
+| Beside long statements, at most twice the wait | Short joins just do. Small commits take three times, at 0.6 s | The threads for messages still wait for a core nine times as long as they run | 55% against 6%, where 0.9 has 69 to 110% |
+| The long ones keep half of their speed | 0.50 and 0.44 | A wave ends with its [most throttled machine](4010-a-throttle-by-the-machine.md), and writes keep their owners | 39% idle, and the fullest 16% |
+| The load takes 0.6 of the time | 0.45, with the new loader | Commits at the leader, and one thread for each `COPY` | 41% idle; 2,600 core-seconds, which are 26 s of all cores |
+| Aims hold 15 s after a cut | **No,** 28 s | [Waiting statements keep their tickets](4210-when-a-large-cut-heals.md), and 20 s of them are served first | Joins that came 10 s after the heal waited 9 to 22 s |

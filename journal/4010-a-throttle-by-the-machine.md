@@ -68,7 +68,7 @@ Two looser settings were then tried on those machines, with the shortest of the 
 | 4, 192, 5 | a third, 10 | 49.5, then 28.2 (11.7) | 0.24, 0.41 | 0.65, 3.3 | 0.17, 1.4 |
 | 2, 384, 8 | a half, 20 | 23.5, then 33.4 (11.7) | 0.50, 0.35 | 0.60, 3.4 | 0.18, 2.2 |
 
-**No setting kept both aims**, and the waits come first. I chose one between the first two: a rest of 8, 128 KiB and 4 ms, with floors of a quarter and 5 MB/s. It was measured only on the model, after the choice.
+**No setting kept both aims**, and the waits come first. I chose one between the first two: a rest of 8, 128 KiB and 4 ms, with floors of a quarter and 5 MB/s. On the real machines it then [came close to both](4000-where-the-time-goes-beside-other-work.md#after).
 
 What stands in the way is that a long statement's waves end with their slowest machine, while most others idle. The throttle slows the fullest machines most, as it must. So the next step is to give those fewer of a write's shards, as queries now do.
 The second is to take the hypervisor's delay out of both measurements, by what the waits are while the background rests.

@@ -541,3 +541,4 @@ One entry for each key decision: the problem, the options with their numbers, th
 - [4253](4253-taking-nodes-back-between-waves.md) Taking nodes back between waves
 - [4290](4290-when-a-commit-took-effect.md) When a commit took effect
 - [4291](4291-what-was-tried-and-left.md) What was looked at and left
+- [4900](4900-where-the-work-on-speed-stands.md) Where the work on speed stands

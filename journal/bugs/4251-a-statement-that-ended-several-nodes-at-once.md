@@ -15,3 +15,5 @@ On a moderately optimised build and crowded cores, the case then ended nodes 5, 
 **Test.** `a_statement_that_ends_most_of_its_nodes_at_once_does_so_only_twice` in the simulation, and `one_control_is_enough_if_several_domains_die_at_once_after_it`.
 
 **Cost.** An innocent statement that is running when three domains die is held back for 3 to 12 seconds, even if they return sooner. If two more die as soon as it goes on, it is ended.
+
+**What is left.** On a fully optimised build the same query ended nodes 15 times in 7 seconds, where eight deaths were wanted. `a_statement_that_ends_five_nodes_at_once_causes_few_deaths` is expected to fail.
