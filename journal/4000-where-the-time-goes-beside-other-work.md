@@ -93,6 +93,25 @@ Each cell is the median and the slowest 1% in seconds. The aims are 2, 8 and 16 
 **The cut** of ten machines for 40 s, at 12,000 joins an hour, left some shards without a replica. All errors said so, and the last came within a second of the heal. The first waiting join was answered 3 s after it, and the aims held again from about 28 s on.
 The cut of the leader's machine was tried only on 974fe068, where no statement failed and the longest wait was 7 s. The same scene on the new build hit a follower, since the leader had changed.
 
+## What it costs on 16 nodes
+
+Release 0.9 and 8047b250 ran in turn, three times each, on an idle machine of 32 cores, with seed 59. Every checked answer was right. These runs do not part the changes from each other, or from the bug fixes of 0.10.
+
+| | 0.9 | new |
+|---|---|---|
+| Larkspur at 2 GB: the load, s | 2.5, 2.7, 2.7 | 2.7, 3.0, 2.9 |
+| A join's wait, ms | 28, 27, 27 | 28, 30, 28 |
+| Its CPU, ms | 214, 194, 199 | 207, 219, 211 |
+| Its bytes, KB | 297, 311, 304 | 303, 299, 304 |
+| Night at 1 GB: CPU of all queries, s | 12.2, 12.4, 12.8 | 11.8, 11.9, 12.6 |
+| CPU of all large writes, s | 31.6, 31.1, 31.3 | 30.5, 30.5, 31.9 |
+| The peak of a node of 256 MiB | 166, 159, 157 | 167, 165, 179 |
+| 1,000 tenants' joins a second: slowest 1%, ms | 106, 84, 84 | 67, 81, 68 |
+| 200 transactions a second beside them: median, ms | 18, 21, 21 | 22, 23, 24 |
+| Their slowest 1%, ms | 52, 40, 59 | 41, 48, 69 |
+
+So the small load is about a tenth slower, and the rest is near the noise. The transactions' extra 2 ms came with the bug fixes: 974fe068 took 24, 23 and 23 ms against 19, 17 and 22 in a like comparison.
+
 ## What stands in the way
 
 | Aim | Reached | In the way | The measurement |
